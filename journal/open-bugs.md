@@ -44,7 +44,7 @@ An empty cell means that no test shows what is open.
 | M13, in part | A run without a control compares no rows, accepts any cookie and any digest of a serial or the time, and finds no mismatch for `idle_timeout` after an untraced gap. | `verdicts/wrong_row_matches_without_control.py`, `without_a_control_a_wrong_row_is_no_match` |
 | USER-21, in part | Without a control, 1 of 12 wrong tokenized dates matched in one of three runs. Inferred: under that run's key, the wrong date was the real one. |  |
 | M14, in part | Without a control, nothing tells a revoked token from a forged one, so a removed revocation check matches. |  |
-| M15, VALUE-4, in part | Not compared: the signature in a call's `authorization` or a key that looks like one, the number of calls that a stub or a context-free recording answers, and such calls without `baggage`, without a control, or with another number of path segments. A replica in `addresses` accepts writes. | `a_wrong_signature_of_a_call_is_no_match`, `connectors/omitted_call_to_stub_matches.py`, `a_replica_that_is_listed_in_addresses_refuses_writes` |
+| M15, VALUE-4, in part | Not compared: the signature in a call's `authorization` or a key that looks like one, the number of calls that a context-free recording answers, or a stub for a safe method, and calls to either without `baggage`, without a control, or with another number of path segments. A replica in `addresses` accepts writes. | `a_wrong_signature_of_a_call_is_no_match`, `connectors/stub_call_without_context_matches.py`, `a_replica_that_is_listed_in_addresses_refuses_writes` |
 | EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too, or the run has none. |  |
 | M12, in part | A request that writes a large object is `unverified_rows`, and a migration's writes to one are not listed. |  |
 
@@ -79,8 +79,7 @@ An empty cell means that no test shows what is open.
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | B3 | Timestamps of two hosts are ordered only within their clock errors, which grow under overload. |  |
-| B4 | The map from a rotated cookie to its session is local to one tee. With several, the new session has a gap and lacks the guest's requests. | `promises/known_b4_cookie_rotation.py` |
-| WIRE-7 | After `gateway --replace` that map is empty, so such sessions are split without a gap. | `connectors/gateway_restart_splits_session_without_gap.py` |
+| B4 | The map from a rotated cookie to its session is local to one tee. With several, or after its restart, the new session has a gap and lacks the guest's requests. | `promises/known_b4_cookie_rotation.py` |
 
 ## A correct candidate can fail the gate
 
@@ -104,8 +103,7 @@ An empty cell means that no test shows what is open.
 | B7 | Without a change log, nothing supplies a dropped copy's rows, so the rest of its session is `session_gap`. | `promises/known_b7_h1_session_gaps.py` |
 | B5 | A masked session token has another hash, so no lane reproduces its requests. Session replays are too slow for a live run. | `verdicts/hashed_session_token_is_inconclusive.py` |
 | B12 | No state reproduces a request with another's commit between its transactions, one more than 60 s behind its lane, or a session of over 8,192 requests. File times and monotonic lifetimes stay real. | `verdicts/commit_between_transactions_is_inconclusive.py` |
-| WIRE-5 | `fetch_context_free_calls` (`replay/src/run_log.rs`) reads the newest 1,024 calls of all routes together, so a busy route displaces a token's recording. | `core/busy_route_displaces_token_recording.py` |
-| WIRE-4, in part | A context-free route's 304 is replayed if the partition has not read the 200 before it. |  |
+| WIRE-4, WIRE-5, in part | A partition reads the context-free calls before the newest 1,024 for only 2 s. A busier route can displace a token's recording, or the 200 before a poll's 304s. The log has no index by route. |  |
 | WIRE-9 | The calls of a request with signed `baggage` have no context in production, but get one in the replay, so they find no recording. | `connectors/signed_baggage_loses_recordings.py` |
 | TABLE-13, in part | With a migration's trigger, the undo is a transaction of its own, so a job that deletes its rows can fail a lane. |  |
 | B10, in part | `SQL_ASCII` bytes that are not UTF-8 fail the snapshot, and tables above 128 MiB are reordered. | `copies_an_sql_ascii_database_with_bytes_that_are_not_utf8` |

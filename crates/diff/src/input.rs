@@ -249,8 +249,11 @@ pub enum CallAnswer {
     Recording(usize),
     /// Nothing corresponded, so the side got an error.
     Unanswered,
-    /// A stub or a context-free recording. Production has no such call for this request.
+    /// A context-free recording, or a stub for a safe method. Production has no such call for this
+    /// request, and a cache in the process may decide whether a side makes it.
     Shared,
+    /// A stub for another method, as for a text message.
+    StubbedWrite,
 }
 
 /// Returns `METHOD template`, the route of a verdict.

@@ -8,6 +8,7 @@ use shadowtee_verdict::{
 };
 
 use crate::cause::assign_causes;
+use crate::channel::SHARED_CALL_SUFFIX;
 use crate::comparator::{Comparator, build_comparison};
 use crate::decision::{Conditions, Decision, Repetition, decide_verdict, list_unexplained};
 use crate::deviation::Deviation;
@@ -274,6 +275,8 @@ impl Reexecution {
         let profile = comparator.settings.profile.borrow();
         screening.find_lone_side(|found| {
             self.is_blamed(found)
+                // Production does not show which side has the wrong number of calls to a stub.
+                || found.field.ends_with(SHARED_CALL_SUFFIX)
                 || profile.get_variation(&self.route, &found.field) == Some(Variation::Random)
         })
     }

@@ -30,10 +30,21 @@ struct RouteRecordings {
 }
 
 impl RouteRecordings {
-    /// Returns the last recording before `key` with the status 200, of the call with `hash`.
-    fn find_last_success(&self, hash: u64, key: EntryKey) -> Option<Arc<Capture>> {
-        let keys = self.keys_by_content.get(&hash)?.range(..key).rev();
-        keys.map(|key| &self.entries[key].0).find(|it| has_status(it, StatusCode::OK)).cloned()
+    /// Returns `recording`, unless it is a 304 that confirms a 200 before `key` of the call with `hash`.
+    /// Production's process has that response, and a sandbox's may lack it.
+    fn resolve_not_modified(
+        &self,
+        recording: &Arc<Capture>,
+        hash: u64,
+        key: EntryKey,
+    ) -> Arc<Capture> {
+        let keys = self
+            .keys_by_content
+            .get(&hash)
+            .filter(|_| has_status(recording, StatusCode::NOT_MODIFIED));
+        let earlier_keys = keys.into_iter().flat_map(|keys| keys.range(..key).rev());
+        let mut earlier = earlier_keys.map(|key| &self.entries[key].0);
+        earlier.find(|it| has_status(it, StatusCode::OK)).unwrap_or(recording).clone()
     }
 
     /// Returns the number of bytes that this frees.
@@ -57,8 +68,7 @@ pub struct ContextFreeRecordings {
 }
 
 impl ContextFreeRecordings {
-    /// Adds a recording. A 304 is replaced with the response that it confirms, which production's
-    /// process has and a sandbox's may lack.
+    /// Adds a recording, which may be older than the others.
     pub fn add(&mut self, recording: Arc<Capture>) {
         let is_own_route =
             |route: &RouteRecordings| has_same_route(&route.first_recording, &recording);
@@ -72,10 +82,7 @@ impl ContextFreeRecordings {
         let hash = hash_content(&recording.exchange.request);
         self.added_count += 1;
         let route = &mut self.routes[route_index];
-        let recording = match has_status(&recording, StatusCode::NOT_MODIFIED) {
-            true => route.find_last_success(hash, key).unwrap_or(recording),
-            false => recording,
-        };
+        let recording = route.resolve_not_modified(&recording, hash, key);
         self.byte_count += ENTRY_OVERHEAD_BYTES + recording.estimate_size();
         route.keys_by_content.entry(hash).or_default().insert(key);
         route.entries.insert(key, (recording, hash));
@@ -125,7 +132,8 @@ impl ContextFreeRecordings {
             let recorded_features = Features::extract(&route.entries[key].0.exchange.request);
             (features.compare(&recorded_features), key.0 <= now, Reverse(key.0.0.abs_diff(now.0)))
         })?;
-        Some(route.entries[best_key].0.clone())
+        let (recording, hash) = &route.entries[best_key];
+        Some(route.resolve_not_modified(recording, *hash, *best_key))
     }
 }
 
@@ -171,17 +179,20 @@ mod tests {
 
     #[test]
     fn a_response_outlasts_the_polls_that_find_it_unmodified() {
-        let mut store = ContextFreeRecordings::default();
-        for (time, status) in (0..).zip([200, 304, 503, 304, 304]) {
-            let mut recording = build_recording("/flags", build_call("/flags", ""));
-            recording.header.timestamp = Timestamp(time);
-            recording.exchange.outcome =
-                Outcome::Response(Response { status, ..Response::default() });
-            store.remove_before(Timestamp(time));
-            store.add(Arc::new(recording));
+        for times in [[0, 1, 2, 3, 4], [3, 4, 1, 2, 0]] {
+            let mut store = ContextFreeRecordings::default();
+            for time in times {
+                let status = [200, 304, 503, 304, 304][time as usize];
+                let mut recording = build_recording("/flags", build_call("/flags", ""));
+                recording.header.timestamp = Timestamp(time);
+                recording.exchange.outcome =
+                    Outcome::Response(Response { status, ..Response::default() });
+                store.remove_before(Timestamp(time));
+                store.add(Arc::new(recording));
+            }
+            let recording = store.find(&build_call("/flags", ""), Timestamp(100)).unwrap();
+            assert!(has_status(&recording, StatusCode::OK), "{times:?}");
         }
-        let recording = store.find(&build_call("/flags", ""), Timestamp(100)).unwrap();
-        assert!(has_status(&recording, StatusCode::OK));
     }
 
     #[test]

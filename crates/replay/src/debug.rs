@@ -123,7 +123,8 @@ pub(crate) async fn load_shared_recordings(
     context.has_correlated_calls.set(requests.iter().any(|request| !request.calls.is_empty()));
     let mut read_through = first.timestamp() - log.call_window;
     context.remove_shared_recordings(read_through);
-    let mut records = log.fetch_context_free_calls(slot, read_through).await?;
+    log.load_context_free_recordings(context, slot, read_through).await?;
+    let mut records = Vec::new();
     for request in requests {
         let after = read_through.max(request.timestamp() - log.call_window);
         read_through = request.timestamp() + log.call_window;

@@ -10,10 +10,13 @@ use shadowtee_log::{
 };
 
 use crate::ReplayError;
+use crate::context::RunContext;
 use crate::intake::RecordedRequest;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
-const MAX_CONTEXT_FREE_COUNT: u32 = 1024;
+const CONTEXT_FREE_PAGE_SIZE: u32 = 1024;
+/// How long a partition's start waits for the context-free calls before the newest page.
+const CONTEXT_FREE_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers the difference between the clocks of a gateway and a recorder.
 const CLOCK_MARGIN: Duration = Duration::from_secs(1);
 
@@ -96,17 +99,35 @@ impl RunLog {
         Ok(())
     }
 
-    /// Returns the newest context-free calls up to `through`, oldest first.
-    pub async fn fetch_context_free_calls(
+    /// Gives `context` the context-free recordings that were current at `through`. The log has no index by
+    /// route, so it is read backward, for at most [`CONTEXT_FREE_SEARCH_TIMEOUT`] after the first page.
+    pub async fn load_context_free_recordings(
         &self,
+        context: &RunContext,
         slot: Slot,
         through: Timestamp,
-    ) -> Result<Vec<Record>, ReplayError> {
+    ) -> Result<(), ReplayError> {
         let shard = self.client.get_slot_table().initial_map().get_shard(slot);
-        retry_call(async || {
-            self.client.get_context_free_calls(shard, through, MAX_CONTEXT_FREE_COUNT).await
-        })
-        .await
+        // Returns the end of the preceding page, if there may be one.
+        let load_page = async |page_end| {
+            let records = retry_call(async || {
+                self.client.get_context_free_calls(shard, page_end, CONTEXT_FREE_PAGE_SIZE).await
+            })
+            .await?;
+            records.iter().for_each(|record| context.add_shared_recording(record));
+            let oldest = records.first();
+            Ok::<_, ReplayError>(oldest.map(|it| it.header.timestamp - Duration::from_nanos(1)))
+        };
+        let Some(older_through) = load_page(through).await? else { return Ok(()) };
+        let load_older_pages = async {
+            let mut next_end = Some(older_through);
+            while let Some(page_end) = next_end {
+                next_end = load_page(page_end).await?;
+                context.context_free_recordings.borrow_mut().remove_before(older_through);
+            }
+            Ok(())
+        };
+        tokio::time::timeout(CONTEXT_FREE_SEARCH_TIMEOUT, load_older_pages).await.unwrap_or(Ok(()))
     }
 
     /// Returns the context-free and uncorrelated calls in `range`.

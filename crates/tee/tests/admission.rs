@@ -277,8 +277,10 @@ fn a_session_has_a_gap_if_it_lacks_the_request_that_set_its_cookie_or_earlier_on
     assert_gaps(&mut reader, ["guest", "member"], b"", &["member"]);
     assert_gaps(&mut reader, ["", "oversized"], b"oversized", &["oversized"]);
     reader.set_sole_gateway(true);
-    assert_gaps(&mut reader, ["continued", "continuation"], b"", &[]);
+    // The continued session has no gap. The new cookie starts its own only in another tee.
+    assert_gaps(&mut reader, ["continued", "continuation"], b"", &["continuation"]);
     reader.set_sole_gateway(false);
+    assert_gaps(&mut reader, ["continuation", "continuation"], b"", &["continued"]);
     reader.set_lease_limit(0);
     assert_gaps(&mut reader, ["old", "new"], b"", &["old", "new"]);
 }

@@ -45,20 +45,18 @@ impl<'a> Calls<'a> {
             observed.filter_map(|ObservedCall { request, answer }| match *answer {
                 CallAnswer::Recording(index) => Some((request, Some(index))),
                 CallAnswer::Unanswered => Some((request, None)),
-                CallAnswer::Shared => None,
+                CallAnswer::Shared | CallAnswer::StubbedWrite => None,
             }),
         )
     }
 
-    /// Iterates over the calls that a stub or a context-free recording answered.
-    fn list_shared(self) -> impl Iterator<Item = &'a Request> {
+    /// Returns the calls with `answer`, which is a stub or a context-free recording.
+    fn fold_shared(self, answer: CallAnswer) -> Vec<Call<'a>> {
         let observed = self.effects.into_iter().flatten().filter_map(Effect::as_call);
-        observed.filter(|call| call.answer == CallAnswer::Shared).map(|call| &call.request)
-    }
-
-    fn fold_shared(self) -> Vec<Call<'a>> {
-        let format_label = |request| find_label(request, &[]) + SHARED_CALL_SUFFIX;
-        fold_retries(self.list_shared().map(|request| (format_label(request), request, None)))
+        let attempts = observed
+            .filter(|call| call.answer == answer)
+            .map(|call| (find_label(&call.request, &[]) + SHARED_CALL_SUFFIX, &call.request, None));
+        fold_retries(attempts, answer == CallAnswer::StubbedWrite)
     }
 
     fn list_refusals(self) -> BTreeSet<&'a str> {
@@ -66,14 +64,15 @@ impl<'a> Calls<'a> {
     }
 
     fn fold(self) -> Vec<Call<'a>> {
-        fold_retries(self.list_attempts().map(|(request, index)| {
+        let attempts = self.list_attempts().map(|(request, index)| {
             match index.and_then(|index| self.recordings.get(index)) {
                 Some(Capture { route, exchange, .. }) => {
                     (format_label(&exchange.request, route), request, Some(exchange))
                 }
                 None => (find_label(request, self.recordings), request, None),
             }
-        }))
+        });
+        fold_retries(attempts, false)
     }
 }
 
@@ -169,15 +168,16 @@ impl<'a> Call<'a> {
 /// Folds each retry into its call. An attempt has the recording that answered it, if any. It is a
 /// retry if it repeats an earlier one with the same idempotency key, or, without a key, repeats one
 /// that failed. The exception is an attempt that production did not make and that may execute an
-/// uncertain call a second time.
+/// uncertain call a second time. An attempt without a recording has failed, unless `is_stubbed`.
 fn fold_retries<'a>(
     attempts: impl Iterator<Item = (String, &'a Request, Option<&'a Exchange>)>,
+    is_stubbed: bool,
 ) -> Vec<Call<'a>> {
     let mut calls = Vec::<Call>::new();
     let mut last_indexes = HashMap::new();
     for (label, request, recording) in attempts {
         let key = get_idempotency_key(request);
-        let has_failed = recording.is_none_or(is_retryable);
+        let has_failed = recording.map_or(!is_stubbed, is_retryable);
         let is_uncertain = recording.is_some_and(|recording| is_uncertain(&recording.outcome));
         let may_repeat = recording.is_some()
             || is_safe_method(&request.method)
@@ -274,8 +274,20 @@ fn find_label(request: &Request, recordings: &[Capture]) -> String {
 impl Pair<'_> {
     /// Compares the calls and the refused destinations of two executions.
     pub(crate) fn compare_calls(&mut self, reference: Calls, actual: Calls) {
-        let has_shared_calls =
-            [reference, actual].iter().all(|calls| calls.list_shared().next().is_some());
+        let fold_shared = |answer| {
+            let mut sides = [reference, actual].map(|calls| calls.fold_shared(answer));
+            merge_shared_labels(&mut sides);
+            sides
+        };
+        // Production has no such calls.
+        let [[expected_shared, actual_shared], [expected_stubbed, mut actual_stubbed]] =
+            match reference.effects {
+                Some(_) => [CallAnswer::Shared, CallAnswer::StubbedWrite].map(fold_shared),
+                None => Default::default(),
+            };
+        // A stub is also how a candidate gets a dependency that the control lacks.
+        actual_stubbed.retain(|call| expected_stubbed.iter().any(|it| it.label == call.label));
+        let has_shared_calls = !expected_shared.is_empty() || !expected_stubbed.is_empty();
         if !has_shared_calls && self.are_calls_equal(reference, actual) {
             return;
         }
@@ -283,12 +295,10 @@ impl Pair<'_> {
         if reference.effects.is_none() {
             actual_calls.iter_mut().for_each(Call::remove_unended_stream_header);
         }
-        let mut shared_calls = [reference, actual].map(Calls::fold_shared);
-        merge_shared_labels(&mut shared_calls);
-        let [expected_shared, actual_shared] = shared_calls;
         let [expected_refusals, actual_refusals] = [reference, actual].map(Calls::list_refusals);
         self.walk(Channel::Calls, |walker| {
             walk_calls(walker, &expected_calls, &actual_calls, true);
+            walk_calls(walker, &expected_stubbed, &actual_stubbed, true);
             // A cache in the process decides which requests make these, so only pairs are compared.
             walk_calls(walker, &expected_shared, &actual_shared, false);
             for &destination in actual_refusals.difference(&expected_refusals) {

@@ -224,3 +224,19 @@ fn a_path_parameter_of_a_shared_call_is_compared() {
         assert_eq!(Session::new().describe("GET /a", sides), expected);
     }
 }
+
+#[test]
+fn the_number_of_writes_to_a_stub_is_compared_if_the_control_calls_it() {
+    for (control_count, candidate_count, expected) in [
+        (1, 1, "match"),
+        (0, 1, "match"),
+        (1, 0, "mismatch; POST pay.test/stub/sms#shared missing"),
+        (1, 2, "mismatch; POST pay.test/stub/sms#shared repeated"),
+    ] {
+        let sides = [0, control_count, candidate_count].map(|count| {
+            (0..count)
+                .fold(respond_ok("{}"), |behavior, _| behavior.with_call("POST /stub/sms", ""))
+        });
+        assert_eq!(Session::new().describe("POST /a", sides), expected);
+    }
+}

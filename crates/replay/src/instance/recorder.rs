@@ -9,10 +9,12 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
-use shadowtee_capture::{CallContext, Capture, CaptureId, Outcome, Request, Timestamp};
+use shadowtee_capture::{
+    BAGGAGE_HEADER, CallContext, Capture, CaptureId, CaptureKind, Outcome, Request, Timestamp,
+};
 use shadowtee_diff::{
     CallAnswer, Effect, ObservedCall, SessionState, StoreWrite, echo_generated_values,
-    get_idempotency_key,
+    get_idempotency_key, is_safe_method,
 };
 use shadowtee_interceptor::{
     FeatureCache, InterceptorEvent, PendingCall, Refusal, RefusalReason, find_recording,
@@ -50,6 +52,8 @@ pub(crate) struct OpenRequest {
     /// Production's calls with the request's context, then those without that the side has used.
     pub recordings: Vec<Capture>,
     is_used: Vec<bool>,
+    /// Whether production's calls for it may lack the context that the side's have.
+    may_lack_context: bool,
     /// How long the answers from some of `recordings` wait, by index.
     pub answer_delays: HashMap<usize, Duration>,
     /// The features of the unused `recordings`.
@@ -82,6 +86,10 @@ impl OpenRequest {
         Self {
             timestamp: capture.header.timestamp,
             is_used: vec![false; recordings.len()],
+            may_lack_context: recordings
+                .iter()
+                .all(|it| it.header.kind == CaptureKind::UncorrelatedCall)
+                && may_have_signed_baggage(&capture.exchange.request),
             recordings,
             identifiers,
             ..Self::default()
@@ -105,12 +113,12 @@ impl OpenRequest {
         }
     }
 
-    fn add_shared_call(&mut self, request: Request) {
+    fn add_shared_call(&mut self, call: ObservedCall) {
         if self.shared_call_bytes < MAX_SHARED_CALL_BYTES {
             self.last_call_at = Some(Instant::now());
             self.shared_call_count += 1;
-            self.shared_call_bytes += SHARED_CALL_OVERHEAD_BYTES + request.body.len();
-            self.effects.push(Effect::Call(ObservedCall { request, answer: CallAnswer::Shared }));
+            self.shared_call_bytes += SHARED_CALL_OVERHEAD_BYTES + call.request.body.len();
+            self.effects.push(Effect::Call(call));
         }
     }
 
@@ -160,6 +168,20 @@ impl OpenRequest {
     }
 }
 
+/// A tee adds no context to `baggage` that a signature covers. Masking hides what a signature covers, but
+/// keeps the names of the headers and parameters, and the usual schemes.
+fn may_have_signed_baggage(request: &Request) -> bool {
+    let is_signature = |(name, value): (&str, &[u8])| match name {
+        "signature" | "signature-input" => true,
+        "authorization" => !["basic ", "bearer ", "token "].iter().any(|scheme| {
+            value.get(..scheme.len()).is_some_and(|it| it.eq_ignore_ascii_case(scheme.as_bytes()))
+        }),
+        _ => false,
+    };
+    request.headers.get(BAGGAGE_HEADER).is_some()
+        && (request.headers.iter().any(is_signature) || request.target.contains("SignedHeaders="))
+}
+
 fn has_same_content(left: &Request, right: &Request) -> bool {
     (&left.target, &left.method, &left.authority, &left.body)
         == (&right.target, &right.method, &right.authority, &right.body)
@@ -198,10 +220,10 @@ impl RecorderState {
     }
 
     /// Without a `context`, such a call is usually a poller's or an exporter's, and is not recorded.
-    fn add_shared_call(&mut self, context: Option<CallContext>, request: Request) {
+    fn add_shared_call(&mut self, context: Option<CallContext>, call: ObservedCall) {
         if let Some(owner) = context.and_then(|context| self.open_requests.get_mut(&context.parent))
         {
-            owner.add_shared_call(request);
+            owner.add_shared_call(call);
         }
     }
 
@@ -348,7 +370,11 @@ impl EffectRecorder {
             }
             InterceptorEvent::Stubbed { mut request, context } => {
                 decode_body(&mut request.headers, &mut request.body);
-                state.add_shared_call(context, request);
+                let answer = match is_safe_method(&request.method) {
+                    true => CallAnswer::Shared,
+                    false => CallAnswer::StubbedWrite,
+                };
+                state.add_shared_call(context, ObservedCall { request, answer });
             }
             InterceptorEvent::Published { .. } => {}
         }
@@ -366,7 +392,9 @@ impl EffectRecorder {
         let words = Words::WithTokens(&tokenize);
         // Where production propagates a context, a recording without one is another request's.
         let may_be_uncorrelated = self.context.has_uncorrelated_calls.get()
-            && (context.is_none() || !self.context.has_correlated_calls.get());
+            && (context.is_none()
+                || !self.context.has_correlated_calls.get()
+                || state.get_owner(context).is_some_and(|owner| owner.may_lack_context));
         let is_exclusive = state.exclusive_request.is_some();
         let is_background =
             context.is_none() && self.context.routes.borrow().background_jobs.has_call(&request);
@@ -379,7 +407,8 @@ impl EffectRecorder {
                 self.context.context_free_recordings.borrow().find(&request, time)
             {
                 self.send_shared_recording(&recording, &request, responder);
-                return state.add_shared_call(context.filter(|_| !is_open), request);
+                let call = ObservedCall { request, answer: CallAnswer::Shared };
+                return state.add_shared_call(context.filter(|_| !is_open), call);
             }
         }
         let Some(owner) = owner.filter(|_| index.is_some() || is_exclusive || !may_be_uncorrelated)
@@ -499,7 +528,7 @@ impl EffectRecorder {
 
 #[cfg(test)]
 mod tests {
-    use shadowtee_capture::{CaptureKind, Exchange, RecordHeader};
+    use shadowtee_capture::{Exchange, RecordHeader};
 
     use super::*;
 

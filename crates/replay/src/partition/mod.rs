@@ -139,9 +139,7 @@ impl Partition {
         self.context.spawn(self.clone().run_maintenance());
         // A service may make context-free calls as it starts.
         let slot = self.assignment.slots.first();
-        for record in self.log.fetch_context_free_calls(slot, self.initial_cursor).await? {
-            self.context.add_shared_recording(&record);
-        }
+        self.log.load_context_free_recordings(&self.context, slot, self.initial_cursor).await?;
         let (first_session, _) = self.create_session(self.initial_cursor + Duration::from_nanos(1));
         self.context.spawn(self.clone().read_log());
         self.generations.get_environment(&first_session).await;

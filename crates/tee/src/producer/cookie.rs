@@ -21,7 +21,9 @@ pub(super) struct SessionCookie {
 impl SessionCookie {
     pub fn new(shared: &Arc<Shared>, hash: Option<SessionHash>, started_at: MonotonicTime) -> Self {
         let session = hash.map(|hash| shared.get_session(hash));
-        Self { shared: Arc::clone(shared), hash, session, started_at }
+        let cookie = Self { shared: Arc::clone(shared), hash, session, started_at };
+        hash.into_iter().for_each(|hash| cookie.report_other_session(hash));
+        cookie
     }
 
     /// Returns the session of the client's next request, if the response with `headers` sets the cookie.
@@ -34,21 +36,37 @@ impl SessionCookie {
         let new_hash = headers
             .filter_map(|(name, value)| session::find_in_response(key, name, value))
             .last()?;
-        Some(match self.shared.get_rotations().zip(self.hash) {
+        let next_session = match self.shared.get_rotations().zip(self.hash) {
             Some((rotations, old_hash)) => rotations.record_rotation(old_hash, new_hash),
             None => self.shared.get_session(new_hash),
-        })
+        };
+        self.report_other_session(new_hash);
+        Some(next_session)
+    }
+
+    /// Reports a gap in the session that the cookie with `hash` would have if this tee exited, or if it
+    /// became or ceased to be the sole gateway.
+    fn report_other_session(&self, hash: SessionHash) {
+        let is_continued = self.shared.get_rotations().is_some();
+        if let Some(rotations) = self.shared.rotations.get()
+            && let Some(session) = rotations.take_due_gap(hash, is_continued, self.started_at)
+        {
+            self.report_gap(session);
+        }
     }
 
     /// Reports a gap if `next_session` lacks this request, or the client's earlier ones.
     pub fn report_missing_requests(&self, next_session: SessionHash, has_request: bool) {
         let is_complete = self.session.map_or(has_request, |session| session == next_session);
-        let is_sampled = || {
-            let rules = self.shared.rules.load();
-            rules.as_ref().is_some_and(|rules| rules.check_session(next_session, 0.0).is_ok())
-        };
-        if !is_complete && is_sampled() {
-            let request = DroppedRequest { session: next_session, started_at: self.started_at };
+        if !is_complete {
+            self.report_gap(next_session);
+        }
+    }
+
+    fn report_gap(&self, session: SessionHash) {
+        let rules = self.shared.rules.load();
+        if rules.as_ref().is_some_and(|rules| rules.check_session(session, 0.0).is_ok()) {
+            let request = DroppedRequest { session, started_at: self.started_at };
             self.shared.ring.segment.header().drops.push(request);
         }
     }

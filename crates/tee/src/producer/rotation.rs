@@ -6,12 +6,14 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use shadowtee_capture::SessionHash;
+use shadowtee_capture::{MonotonicTime, SessionHash};
 
-/// With four entries of 32 bytes each, 8 MiB.
+/// With four entries of 40 bytes each, 10 MiB.
 const BUCKET_COUNT: usize = 1 << 16;
 /// The bit of `Entry::state` that is set once a response has replaced the cookie.
 const REPLACED_FLAG: u64 = 1;
+/// A gap expires after `replay.idle_timeout`, so that of a cookie in use is renewed this often.
+const GAP_PERIOD_NANOSECONDS: u64 = 60_000_000_000;
 
 /// The session of one cookie. Threads write it without a lock: `check` is the XOR of the cookie's
 /// hash and the session, so an entry that two writes have mixed matches no cookie.
@@ -21,6 +23,8 @@ struct Entry {
     session: [AtomicU64; 2],
     /// The table's `insertion_count` at the last use, shifted left of [`REPLACED_FLAG`].
     state: AtomicU64,
+    /// The period of the cookie's last gap, from 1, shifted left of whether its session was continued.
+    last_gap: AtomicU64,
 }
 
 /// Maps the hashes of cookies to their sessions. A full bucket forgets its least recently used one.
@@ -62,6 +66,7 @@ impl RotationTable {
         let Some(entry) = entries.min_by_key(|entry| entry.state.load(Relaxed)) else { return };
         let words = [session.0 as u64, (session.0 >> 64) as u64];
         entry.state.store((self.insertion_count.fetch_add(1, Relaxed) + 1) << 1 | flags, Relaxed);
+        entry.last_gap.store(0, Relaxed);
         entry.session.iter().zip(words).for_each(|(target, word)| target.store(word, Relaxed));
         entry.check.store(compute_check(cookie, words), Relaxed);
     }
@@ -75,6 +80,23 @@ impl RotationTable {
             Relaxed,
         );
         session
+    }
+
+    /// A continued cookie has two sessions: the continued one, and its own in any tee without its entry.
+    /// Returns the one that lacks a request at `time`, once in each period.
+    pub fn take_due_gap(
+        &self,
+        cookie: SessionHash,
+        is_continued: bool,
+        time: MonotonicTime,
+    ) -> Option<SessionHash> {
+        let (entry, session) = self.find_entry(cookie).filter(|found| found.1 != cookie)?;
+        let gap = (time.0 / GAP_PERIOD_NANOSECONDS + 1) << 1 | u64::from(is_continued);
+        (entry.last_gap.swap(gap, Relaxed) != gap).then_some(if is_continued {
+            cookie
+        } else {
+            session
+        })
     }
 
     /// Records that a response replaced `old_cookie` with `new_cookie`, and returns the session of
@@ -126,6 +148,18 @@ mod tests {
         }
         assert!(table.record_rotation(hash_cookie(2), guest) == guest);
         assert!(table.record_rotation(guest, hash_cookie(10)) == hash_cookie(10));
+    }
+
+    #[test]
+    fn the_gap_of_a_continued_cookie_is_renewed_once_in_each_period() {
+        let (table, [guest, member]) = (RotationTable::new(4), [0, 1].map(hash_cookie));
+        table.record_rotation(guest, member);
+        for (time, expected) in
+            [(0, Some(member)), (1, None), (GAP_PERIOD_NANOSECONDS, Some(member))]
+        {
+            assert!(table.take_due_gap(member, true, MonotonicTime(time)) == expected, "{time}");
+            assert!(table.take_due_gap(guest, true, MonotonicTime(time)).is_none());
+        }
     }
 
     #[test]

@@ -190,8 +190,11 @@ impl Behavior {
             let index = unused.iter().position(|(_, call)| {
                 call.exchange.request.path().split('/').nth(1) == request.path().split('/').nth(1)
             });
-            let is_stub = request.path().starts_with("/stub/");
-            let default = if is_stub { CallAnswer::Shared } else { CallAnswer::Unanswered };
+            let default = match (request.path().starts_with("/stub/"), &*request.method) {
+                (true, "GET") => CallAnswer::Shared,
+                (true, _) => CallAnswer::StubbedWrite,
+                (false, _) => CallAnswer::Unanswered,
+            };
             let answer =
                 index.map_or(default, |index| CallAnswer::Recording(unused.remove(index).0));
             Effect::Call(ObservedCall { request: request.clone(), answer })
