@@ -24,7 +24,7 @@ An empty cell means that no test shows what is open.
 |---|---|---|
 | GROUP-2 | Since the fix of S2, a boolean with an unknown name is `false` in captures and snapshots, so a candidate that always answers `false` matches. | `masking/cleared_boolean_regression_matches.py` |
 | M6 | A tokenized input cannot select its real branch, so a regression there matches. The input is only listed under Untested. | `reports/masked_order_and_prefix.py` |
-| WIRE-3 = AUDIT-12, in part | Only a route's slowest calls are delayed, by three quarters of their latency. A timeout above that matches, as does any for a call below 250 ms, without context or after the response. |  |
+| WIRE-3 = AUDIT-12, in part | Only a route's slowest calls are delayed, by three quarters of their latency. A timeout above that matches, as does any for a call below 250 ms, without context or after the response. A body's pauses are not recorded. A removed timeout (RELAY-6) matches without a control or after the response. |  |
 | M5 | Only a route's first 256 matches, one more each second and 1% are executed again, and earlier matches are not revised. | `verdicts/unsampled_regression_matches.py` |
 | AUDIT-6 | `execute_in_lane` (`replay/src/partition/lanes.rs`) cancels a verification if a migration refuses a production row or the change log has ended, and the match stands. | `core/lost_lanes_pass_gate.py` |
 | AUDIT-7 | A cache that another writer's change has outdated is cleared by the lane's restart, and `decide_after_clean_round` (`diff/src/decision.rs`) returns a match. | `core/cache_without_expiry_is_match.py` |

@@ -10,5 +10,4 @@
 - **Cost:** A few requests of each route with slow calls take a lane or a session replay, and each of their rounds waits.
 - **Not fixed:** Calls below 250 ms, calls without context or after the response, and a timeout within the last quarter of the
   highest latency.
-- **Checked:** A streamed response gets no longer delay, since a latency ends at the response head.
 - **Test:** `connectors/short_call_timeout_matches.py`.

@@ -1,5 +1,6 @@
 //! One HTTP request and what came back, independent of the HTTP version.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +11,10 @@ use crate::Headers;
 /// Marks a sandboxed service's two-way stream that was answered while its client was silent, and so may
 /// lack later messages. No recording has it.
 pub const UNENDED_STREAM_HEADER: &str = "unended-stream";
+/// Marks a sandbox's call whose client was still waiting well after production's had timed out.
+pub const UNEXPIRED_TIMEOUT_HEADER: &str = "unexpired-timeout";
+/// `START-END` in milliseconds. A tee copies no pseudo-header, and none is sent to a service.
+const BODY_INTERVAL_HEADER: &str = ":body-interval";
 
 /// A request and its outcome.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +75,21 @@ pub struct Response {
     pub body: Bytes,
     /// The trailer fields.
     pub trailers: Headers,
+}
+
+impl Response {
+    /// Stores when the head and the end of a slow body arrived, relative to the request's head.
+    pub fn set_body_interval(&mut self, interval: &Range<Duration>) {
+        let text = format!("{}-{}", interval.start.as_millis(), interval.end.as_millis());
+        self.headers.push(BODY_INTERVAL_HEADER, text.as_bytes());
+    }
+
+    /// Returns what [`Self::set_body_interval`] has stored.
+    pub fn get_body_interval(&self) -> Option<Range<Duration>> {
+        let text = str::from_utf8(self.headers.get(BODY_INTERVAL_HEADER)?).ok()?;
+        let (start, end) = text.split_once('-')?;
+        Some(Duration::from_millis(start.parse().ok()?)..Duration::from_millis(end.parse().ok()?))
+    }
 }
 
 /// How an exchange ended.

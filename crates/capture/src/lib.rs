@@ -16,6 +16,7 @@ mod time;
 pub use baggage::{BAGGAGE_HEADER, CallContext, SANDBOX_VARIABLE};
 pub use exchange::{
     Exchange, Failure, Outcome, PartialResponse, Request, Response, Scheme, UNENDED_STREAM_HEADER,
+    UNEXPIRED_TIMEOUT_HEADER,
 };
 pub use headers::Headers;
 pub use id::{

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
+use std::ops::Range;
 use std::sync::{Arc, PoisonError, RwLock};
 use std::time::Duration;
 
@@ -37,6 +38,8 @@ pub struct RawCapture {
     /// When the response head arrived from upstream, or the exchange failed. A slow body makes it
     /// later, but never later than the end of the exchange.
     pub responded_at: MonotonicTime,
+    /// For a call with a slow and complete response body, when its head and its end arrived after `started_at`.
+    pub body_interval: Option<Range<Duration>>,
     /// The unmasked request and outcome.
     pub exchange: Exchange,
     /// Whether a body exceeded `max_body_bytes`. Then `exchange` has only what names its route.

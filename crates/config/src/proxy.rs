@@ -1,6 +1,6 @@
 //! The built-in proxy, as a gateway and as a recorder.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU16;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
@@ -64,6 +64,31 @@ pub struct ForwardProxyConfig {
     pub tunnel_hosts: Vec<String>,
     /// A CA that the service trusts. Without it, HTTPS is passed through unrecorded.
     pub certificate_authority: Option<KeyPairFiles>,
+}
+
+impl ForwardProxyConfig {
+    pub(crate) fn validate(&self, section: &str) -> Result<(), InvalidValue> {
+        let is_label = |label: &str| {
+            !label.is_empty()
+                && label.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte))
+        };
+        for (key, patterns) in
+            [("allowed_hosts", &self.allowed_hosts), ("tunnel_hosts", &self.tunnel_hosts)]
+        {
+            for pattern in patterns {
+                let name = pattern.strip_prefix("*.").unwrap_or(pattern);
+                InvalidValue::check(
+                    pattern == "*"
+                        || pattern.parse::<IpAddr>().is_ok()
+                        || name.strip_suffix('.').unwrap_or(name).split('.').all(is_label),
+                    format_args!("{section}.forward.{key}"),
+                    pattern,
+                    "it must be a host without a scheme, a port or brackets, `*.SUFFIX` or `*`",
+                )?;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// A certificate chain and its private key, both PEM.
@@ -166,5 +191,23 @@ impl RecorderConfig {
     pub(crate) fn paths_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         let authority = self.forward.certificate_authority.iter_mut();
         authority.flat_map(KeyPairFiles::paths_mut).chain(self.proxy.paths_mut())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_pattern_that_cannot_match_as_intended_is_invalid() {
+        let is_valid = |pattern: &str| {
+            let allowed_hosts = vec![pattern.into()];
+            ForwardProxyConfig { allowed_hosts, ..Default::default() }
+                .validate("recorder.a")
+                .is_ok()
+        };
+        assert_eq!(["api.pay.test", "*.pay.test", "*", "::1"].map(is_valid), [true; 4]);
+        let patterns = ["pay.test:443", "https://pay.test", ".pay.test", "*pay.test", "[::1]"];
+        assert_eq!(patterns.map(is_valid), [false; 5]);
     }
 }

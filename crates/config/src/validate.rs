@@ -48,6 +48,7 @@ impl Config {
         }
         for (name, recorder) in &self.recorders {
             recorder.proxy.validate(&format!("recorder.{name}"))?;
+            recorder.forward.validate(&format!("recorder.{name}"))?;
         }
         if let Some(database) = &self.database {
             database.validate()?;

@@ -6,6 +6,7 @@ use std::cell::{LazyCell, OnceCell};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use foldhash::HashSet;
 use percent_encoding::percent_decode_str;
+use shadowtee_capture::UNEXPIRED_TIMEOUT_HEADER;
 use shadowtee_config::RuleAction;
 use shadowtee_masking::jwt::find_jwts;
 use shadowtee_masking::split_words;
@@ -306,7 +307,9 @@ impl<'a> Pair<'a> {
             true => self.is_alone && !is_with_production,
             // The header's own field has its presence.
             false if is_side_only_field(field) => {
-                !is_with_production && *kind == DifferenceKind::Changed
+                !is_with_production
+                    && (*kind == DifferenceKind::Changed
+                        || field.ends_with(UNEXPIRED_TIMEOUT_HEADER))
             }
             false => true,
         }

@@ -35,6 +35,13 @@ pub enum InterceptorEvent {
         /// The request that caused the call, if the call carried one in its baggage.
         context: Option<CallContext>,
     },
+    /// A client was still waiting at the end of a recorded timeout's stall.
+    TimeoutUnexpired {
+        /// As given to [`Responder::answer`].
+        recording_id: CaptureId,
+        /// The request that caused the call, if the call carried one in its baggage.
+        context: Option<CallContext>,
+    },
     /// An attempt that was refused.
     Refused(Refusal),
     /// The destination of a packet that the kernel has just refused. The kernel's counters include it.
@@ -70,9 +77,15 @@ pub struct PendingCall {
 pub struct Responder {
     call_id: u64,
     replies: Option<Arc<Replies>>,
+    body_duration: Duration,
 }
 
 impl Responder {
+    /// Makes [`Self::answer`] spread the body of a complete response over `body_duration`.
+    pub fn set_body_duration(&mut self, body_duration: Duration) {
+        self.body_duration = body_duration;
+    }
+
     /// Reproduces `outcome`. A response is sent at once, and a reset or failed connection closes
     /// the connection. A timeout stalls the call until the client cancels it, or for
     /// `recorded_latency` plus a margin. A partial response is sent at once, and then fails likewise.
@@ -82,7 +95,12 @@ impl Responder {
         outcome: &Outcome,
         recorded_latency: Duration,
     ) {
-        self.send_reply(Reply::Recorded { recording_id, outcome, latency: recorded_latency });
+        self.send_reply(Reply::Recorded {
+            recording_id,
+            outcome,
+            latency: recorded_latency,
+            body_duration: self.body_duration,
+        });
     }
 
     /// Responds with status 501 and an explanation of `reason`.
@@ -170,7 +188,11 @@ impl InterceptorEvents {
             return Some(match self.receiver.receive().await? {
                 ServerMessage::Call { call_id, request, context, is_open } => {
                     self.replies.unanswered_count.fetch_add(1, Ordering::SeqCst);
-                    let responder = Responder { call_id, replies: Some(self.replies.clone()) };
+                    let responder = Responder {
+                        call_id,
+                        replies: Some(self.replies.clone()),
+                        body_duration: Duration::ZERO,
+                    };
                     let context = to_context(context);
                     InterceptorEvent::Call(PendingCall { request, context, is_open, responder })
                 }
@@ -184,6 +206,12 @@ impl InterceptorEvents {
                 }
                 ServerMessage::BodyAwaited { recording_id, context } => {
                     InterceptorEvent::BodyAwaited { recording_id, context: to_context(context) }
+                }
+                ServerMessage::TimeoutUnexpired { recording_id, context } => {
+                    InterceptorEvent::TimeoutUnexpired {
+                        recording_id,
+                        context: to_context(context),
+                    }
                 }
                 ServerMessage::PacketRefused(destination) => {
                     InterceptorEvent::PacketRefused(destination)

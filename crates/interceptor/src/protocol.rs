@@ -53,6 +53,7 @@ pub(crate) enum ServerMessage {
     Stubbed { request: Request, context: WireContext },
     Refused { destination: String, reason: RefusalReason, call: Option<(Request, WireContext)> },
     BodyAwaited { recording_id: CaptureId, context: WireContext },
+    TimeoutUnexpired { recording_id: CaptureId, context: WireContext },
     PacketRefused(String),
     NameAssigned(String),
     KafkaConnected,
@@ -62,7 +63,7 @@ pub(crate) enum ServerMessage {
 /// `O` is a reference when encoding and an [`Outcome`] when decoding.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Reply<O = Outcome> {
-    Recorded { recording_id: CaptureId, outcome: O, latency: Duration },
+    Recorded { recording_id: CaptureId, outcome: O, latency: Duration, body_duration: Duration },
     Refused(RefusalReason),
 }
 

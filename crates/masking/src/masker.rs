@@ -190,7 +190,12 @@ impl Masker {
             template.extend(name.map(|name| format!("#{name}")));
         }
         let is_route_declared = route.is_some();
-        let record = exchange.and_then(|exchange| {
+        let record = exchange.and_then(|mut exchange| {
+            if let Some(interval) = &capture.body_interval
+                && let Some(response) = exchange.outcome.received_response_mut()
+            {
+                response.set_body_interval(interval);
+            }
             let header = RecordHeader { timestamp, clock_error_us: 0, id: capture.id, slot, kind };
             let latency =
                 Duration::from_nanos(capture.responded_at.0.saturating_sub(capture.started_at.0));

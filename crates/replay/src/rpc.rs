@@ -1,8 +1,6 @@
 //! Converts what a sandboxed service sends and receives over gRPC, gRPC-Web and Connect. Inside the
 //! worker, a call has the decoded form that masking gave production's.
 
-use std::time::Duration;
-
 use shadowtee_capture::{Capture, Headers, Outcome, Request, Response};
 use shadowtee_codec::CodecError;
 use shadowtee_grpc::Call;
@@ -10,12 +8,13 @@ use shadowtee_interceptor::{PendingCall, RefusalReason, Responder};
 use shadowtee_masking::Policy;
 
 use crate::content_coding::decode_body;
+use crate::slow_calls::AnswerDelay;
 
 /// Answers one outbound call in its own protocol.
 pub(crate) struct CallResponder {
     responder: Responder,
     call: Option<Call>,
-    delay: Option<Duration>,
+    delay: Option<AnswerDelay>,
 }
 
 impl CallResponder {
@@ -39,24 +38,25 @@ impl CallResponder {
     }
 
     /// Makes [`Self::answer`] take effect after `delay`. The sandbox is not idle until then.
-    pub fn with_delay(self, delay: Option<Duration>) -> Self {
+    pub fn with_delay(self, delay: Option<AnswerDelay>) -> Self {
         // A two-way stream is answered twice.
         let is_stream = self.call.as_ref().is_some_and(Call::is_bidirectional);
         Self { delay: delay.filter(|_| !is_stream), ..self }
     }
 
     /// Sends `outcome` of `recording`. A response that was redacted whole stays as it is.
-    pub fn answer(self, recording: &Capture, mut outcome: Outcome) {
+    pub fn answer(mut self, recording: &Capture, mut outcome: Outcome) {
         if let Some((call, response)) = self.call.zip(outcome.received_response_mut())
             && let Ok(encoded) = call.encode_response(response)
         {
             *response = encoded;
         }
         let (id, latency) = (recording.header.id, recording.latency);
+        self.responder.set_body_duration(self.delay.unwrap_or_default().body);
         let send_answer = move || self.responder.answer(id, &outcome, latency);
         let Some(delay) = self.delay else { return send_answer() };
         tokio::spawn(async move {
-            tokio::time::sleep(delay).await;
+            tokio::time::sleep(delay.head).await;
             send_answer();
         });
     }

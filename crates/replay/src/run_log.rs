@@ -108,12 +108,18 @@ impl RunLog {
         through: Timestamp,
     ) -> Result<(), ReplayError> {
         let shard = self.client.get_slot_table().initial_map().get_shard(slot);
+        let history = retry_call(async || self.client.get_shard_history(shard).await).await?;
+        let mut period_starts = history.fingerprint_periods.iter().map(|period| period.range.after);
+        // The calls up to this time were masked with another key or policy.
+        let period_start =
+            period_starts.rfind(|&time| time <= context.run.start).unwrap_or_default();
         // Returns the end of the preceding page, if there may be one.
         let load_page = async |page_end| {
-            let records = retry_call(async || {
+            let mut records = retry_call(async || {
                 self.client.get_context_free_calls(shard, page_end, CONTEXT_FREE_PAGE_SIZE).await
             })
             .await?;
+            records.retain(|record| record.header.timestamp > period_start);
             records.iter().for_each(|record| context.add_shared_recording(record));
             let oldest = records.first();
             Ok::<_, ReplayError>(oldest.map(|it| it.header.timestamp - Duration::from_nanos(1)))

@@ -209,6 +209,20 @@ fn a_slow_body_moves_the_stamp_toward_the_end_of_the_exchange() {
 }
 
 #[test]
+fn a_slow_body_of_a_call_has_its_interval_although_the_stamp_moves() {
+    const BODY_DURATION: Duration = Duration::from_millis(110);
+    let (tee, mut reader) = TestAgent::start().start_tee(&build_config(), SMALL_RING_BYTES);
+    reader.set_max_stamp_age(Duration::ZERO);
+    let mut copy = tee.start_copy(Outbound, build_head("/", to_fields(&[])));
+    copy.end_request();
+    copy.set_response_head(200, to_fields(&[]));
+    thread::sleep(BODY_DURATION);
+    copy.end_response();
+    let interval = reader.read_next().unwrap().body_interval.unwrap();
+    assert!(interval.end - interval.start >= BODY_DURATION);
+}
+
+#[test]
 fn concurrent_threads_lose_no_count_and_no_chunk() {
     const THREAD_COUNT: u8 = 8;
     const COPY_COUNT: usize = 20_000;

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use shadowtee_capture::Headers;
+use shadowtee_capture::{Headers, UNEXPIRED_TIMEOUT_HEADER};
 
 use super::credential::hash_credential;
 use crate::pair::Pair;
@@ -15,7 +15,9 @@ const REMAINING_PREFIX: &str = "x-ratelimit-remaining";
 
 /// Whether no side can have production's value in `field`.
 pub(crate) fn is_side_only_field(field: &str) -> bool {
-    field.ends_with(CREDENTIAL_SUFFIX) || is_request_count(field)
+    field.ends_with(CREDENTIAL_SUFFIX)
+        || is_request_count(field)
+        || field.ends_with(UNEXPIRED_TIMEOUT_HEADER)
 }
 
 pub(crate) fn is_request_count(field: &str) -> bool {

@@ -240,3 +240,21 @@ fn the_number_of_writes_to_a_stub_is_compared_if_the_control_calls_it() {
         assert_eq!(Session::new().describe("POST /a", sides), expected);
     }
 }
+
+#[test]
+fn a_timeout_that_does_not_expire_is_compared_only_with_the_control() {
+    for (is_control_waiting, expected) in
+        [(true, "match"), (false, "mismatch; GET pay.test/a headers.unexpired-timeout extra")]
+    {
+        let sides = [false, is_control_waiting, true].map(|is_waiting| {
+            let behavior = respond_ok("{}").with_call("GET /a", "");
+            match is_waiting {
+                true => {
+                    behavior.with_call_header(shadowtee_capture::UNEXPIRED_TIMEOUT_HEADER, "true")
+                }
+                false => behavior,
+            }
+        });
+        assert_eq!(Session::new().describe("GET /a", sides), expected);
+    }
+}

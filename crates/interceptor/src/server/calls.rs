@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use http::header::{HOST, UPGRADE};
 use hyper::body::Incoming;
 use shadowtee_capture::{
@@ -18,7 +19,7 @@ use shadowtee_config::{Endpoint, Origin, Stub};
 
 use super::connection::Connection;
 use super::request_body::BodyReader;
-use super::response::{ResponseBody, build_refusal, convert_response};
+use super::response::{ResponseBody, build_refusal, convert_response, spread_body};
 use super::worker_link::WorkerLink;
 use crate::RefusalReason;
 use crate::protocol::{Reply, ServerMessage, WireContext};
@@ -77,10 +78,8 @@ pub(super) fn start_call(
     async move {
         match task.await?? {
             Answer::Response(response) => Ok(*response),
-            Answer::Failure { stall_duration } => {
-                if !stall_duration.is_zero() {
-                    tokio::time::sleep(stall_duration).await;
-                }
+            Answer::Failure { stall } => {
+                stall.await;
                 Err(io::ErrorKind::ConnectionReset.into())
             }
         }
@@ -89,7 +88,7 @@ pub(super) fn start_call(
 
 enum Answer {
     Response(Box<http::Response<ResponseBody>>),
-    Failure { stall_duration: Duration },
+    Failure { stall: BoxFuture<'static, ()> },
 }
 
 impl From<http::Response<ResponseBody>> for Answer {
@@ -214,8 +213,10 @@ fn convert_reply(
 ) -> io::Result<Answer> {
     match reply {
         Reply::Refused(reason) => Ok(build_refusal(reason, endpoint, is_grpc).into()),
-        Reply::Recorded { outcome: Outcome::Response(response), .. } => {
-            convert_response(response, is_head, None).map(Answer::from)
+        Reply::Recorded { outcome: Outcome::Response(response), body_duration, .. } => {
+            let mut response = convert_response(response, is_head, None)?;
+            spread_body(&mut response, body_duration);
+            Ok(response.into())
         }
         Reply::Recorded { recording_id, outcome: Outcome::Partial(partial), .. } => {
             let PartialResponse { response, failure, body_duration } = *partial;
@@ -230,12 +231,17 @@ fn convert_reply(
             };
             convert_response(response, is_head, Some(Box::pin(stall))).map(Answer::from)
         }
-        Reply::Recorded { outcome: Outcome::Failure(failure), latency, .. } => {
-            let stall_duration = match failure {
-                Failure::Timeout => latency.saturating_add(TIMEOUT_MARGIN),
-                _ => Duration::ZERO,
+        Reply::Recorded { recording_id, outcome: Outcome::Failure(failure), latency, .. } => {
+            let worker = connection.server.worker.clone();
+            let stall = async move {
+                if failure == Failure::Timeout {
+                    tokio::time::sleep(latency.saturating_add(TIMEOUT_MARGIN)).await;
+                    worker
+                        .report(ServerMessage::TimeoutUnexpired { recording_id, context }, None)
+                        .await;
+                }
             };
-            Ok(Answer::Failure { stall_duration })
+            Ok(Answer::Failure { stall: Box::pin(stall) })
         }
     }
 }

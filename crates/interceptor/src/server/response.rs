@@ -3,10 +3,12 @@
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use http::header::CONTENT_LENGTH;
+use futures::stream::{self, BoxStream, StreamExt};
+use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use http_body::{Frame, SizeHint};
 use shadowtee_capture::{Headers, Response};
@@ -17,11 +19,14 @@ use crate::RefusalReason;
 /// Fields that describe production's connection, not the response.
 const CONNECTION_HEADERS: [&str; 5] =
     ["connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade"];
+const FRAME_INTERVAL: Duration = Duration::from_millis(20);
 const GRPC_UNIMPLEMENTED: &[u8] = b"12";
 
 #[derive(Default)]
 pub(super) struct ResponseBody {
     data: Bytes,
+    /// If set, it yields the length of each frame of `data` when that is due.
+    frame_lengths: Option<BoxStream<'static, usize>>,
     trailers: Option<HeaderMap>,
     /// If set, what follows `data` waits for it.
     pub pause: Option<BoxFuture<'static, ()>>,
@@ -54,6 +59,10 @@ impl http_body::Body for ResponseBody {
                 return Poll::Ready(Some(Err(io::ErrorKind::ConnectionReset.into())));
             }
             self.trailers.take().map(Frame::trailers)
+        } else if let Some(lengths) = &mut self.frame_lengths
+            && let Some(length) = ready!(lengths.poll_next_unpin(context))
+        {
+            Some(Frame::data(self.data.split_to(length)))
         } else {
             Some(Frame::data(std::mem::take(&mut self.data)))
         };
@@ -82,14 +91,46 @@ pub(super) fn convert_response(
 ) -> io::Result<http::Response<ResponseBody>> {
     let trailers = Some(convert_fields(&response.trailers)).filter(|fields| !fields.is_empty());
     let is_body_omitted = is_head || (stall.is_some() && response.body.is_empty());
-    let mut converted =
-        http::Response::new(ResponseBody { data: response.body, trailers, pause: None, stall });
+    let mut converted = http::Response::new(ResponseBody {
+        data: response.body,
+        trailers,
+        stall,
+        ..Default::default()
+    });
     *converted.status_mut() = StatusCode::from_u16(response.status).map_err(io::Error::other)?;
     *converted.headers_mut() = convert_fields(&response.headers);
     if !is_body_omitted {
         converted.headers_mut().remove(CONTENT_LENGTH);
     }
     Ok(converted)
+}
+
+/// Makes the body of `response` arrive in frames at equal intervals, and end after `duration`. Server-sent
+/// events stay whole.
+pub(super) fn spread_body(response: &mut http::Response<ResponseBody>, duration: Duration) {
+    let data = &response.body().data;
+    if duration.is_zero() || data.is_empty() {
+        return;
+    }
+    let content_type = response.headers().get(CONTENT_TYPE).map(HeaderValue::as_bytes);
+    let has_events = content_type.is_some_and(|value| value.starts_with(b"text/event-stream"));
+    let min_length = data.len().div_ceil(duration.div_duration_f64(FRAME_INTERVAL).ceil() as usize);
+    let (mut lengths, mut rest) = (Vec::new(), &data[..]);
+    while !rest.is_empty() {
+        let is_boundary = |&length: &usize| {
+            !has_events || rest[..length].ends_with(b"\n\n") || rest[..length].ends_with(b"\n\r\n")
+        };
+        let length = (min_length..rest.len()).find(is_boundary).unwrap_or(rest.len());
+        lengths.push(length);
+        rest = &rest[length..];
+    }
+    let (started_at, interval) = (tokio::time::Instant::now(), duration / lengths.len() as u32);
+    let wait_for_frame = move |(length, number)| async move {
+        tokio::time::sleep_until(started_at + interval * number).await;
+        length
+    };
+    let frames = stream::iter(lengths.into_iter().zip(1_u32..)).then(wait_for_frame);
+    response.body_mut().frame_lengths = Some(frames.boxed());
 }
 
 fn convert_fields(fields: &Headers) -> HeaderMap {
@@ -133,6 +174,32 @@ pub(super) fn build_refusal(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_spread_body_takes_its_duration_and_keeps_events_whole() {
+        use http_body::Body;
+
+        let body = "data: 1\n\ndata: 2\n\n";
+        for (content_type, expected) in
+            [("text/event-stream", &[9, 9][..]), ("text/plain", &[6, 6, 6])]
+        {
+            let headers = Headers::from_iter([("content-type", content_type)]);
+            let mut recorded =
+                Response { status: 200, headers, body: body.into(), ..Response::default() };
+            recorded.set_body_interval(&(Duration::ZERO..FRAME_INTERVAL));
+            let mut response = convert_response(recorded, false, None).unwrap();
+            assert_eq!(response.headers().len(), 1);
+            let (started_at, duration) = (std::time::Instant::now(), FRAME_INTERVAL * 5 / 2);
+            spread_body(&mut response, duration);
+            let frames =
+                stream::poll_fn(|context| Pin::new(response.body_mut()).poll_frame(context));
+            let frames: Vec<_> =
+                frames.map(|frame| frame.unwrap().into_data().unwrap()).collect().await;
+            assert!(started_at.elapsed() >= duration);
+            assert_eq!(Vec::from_iter(frames.iter().map(Bytes::len)), expected);
+            assert_eq!(frames.concat(), body.as_bytes());
+        }
+    }
 
     #[test]
     fn a_refusal_tells_stripe_sdks_not_to_retry() {

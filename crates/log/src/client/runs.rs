@@ -183,8 +183,13 @@ impl LogClient {
 
     /// Returns the history of each shard that this client knows of, by shard index.
     pub async fn get_shard_histories(&self) -> Result<Vec<ShardHistory>, LogError> {
-        let results = self.call_every_shard(|shard| self.call(shard, protocol::GET_HISTORY, ()));
+        let results = self.call_every_shard(|shard| self.get_shard_history(shard));
         results.await.into_iter().collect()
+    }
+
+    /// Returns the history of `shard`.
+    pub async fn get_shard_history(&self, shard: ShardId) -> Result<ShardHistory, LogError> {
+        self.call(shard, protocol::GET_HISTORY, ()).await
     }
 
     /// Returns the drops of `run`, whose range is `range`. They are exact for as long as it is open.

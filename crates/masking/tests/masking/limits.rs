@@ -37,6 +37,7 @@ fn mask_with_limits(policy: &str, exchange: Exchange, limits: CaptureLimits) -> 
         started_at: time,
         responded_at: time,
         exchange,
+        body_interval: None,
         is_oversized: false,
     };
     let result = create_masker(policy).mask_capture_with_limits(&capture, Timestamp(0), limits);

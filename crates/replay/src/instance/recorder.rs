@@ -6,11 +6,12 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use foldhash::{HashMap, HashSet};
 use shadowtee_capture::{
     BAGGAGE_HEADER, CallContext, Capture, CaptureId, CaptureKind, Outcome, Request, Timestamp,
+    UNEXPIRED_TIMEOUT_HEADER,
 };
 use shadowtee_diff::{
     CallAnswer, Effect, ObservedCall, SessionState, StoreWrite, echo_generated_values,
@@ -27,6 +28,7 @@ use crate::context::RunContext;
 use crate::recordings::{RecordingSearch, UncorrelatedRecordings};
 use crate::routes::list_targets;
 use crate::rpc::CallResponder;
+use crate::slow_calls::AnswerDelay;
 use crate::values::Words;
 
 /// A request's effects beyond this count and its recordings are not kept. It already differs.
@@ -55,7 +57,7 @@ pub(crate) struct OpenRequest {
     /// Whether production's calls for it may lack the context that the side's have.
     may_lack_context: bool,
     /// How long the answers from some of `recordings` wait, by index.
-    pub answer_delays: HashMap<usize, Duration>,
+    pub answer_delays: HashMap<usize, AnswerDelay>,
     /// The features of the unused `recordings`.
     feature_cache: FeatureCache,
     identifiers: Rc<RefCell<SessionState>>,
@@ -119,6 +121,18 @@ impl OpenRequest {
             self.shared_call_count += 1;
             self.shared_call_bytes += SHARED_CALL_OVERHEAD_BYTES + call.request.body.len();
             self.effects.push(Effect::Call(call));
+        }
+    }
+
+    /// Marks the last call that the recording with `recording_id` has answered.
+    fn mark_unexpired_timeout(&mut self, recording_id: CaptureId) {
+        let index = self.recordings.iter().position(|it| it.header.id == recording_id);
+        for effect in self.effects.iter_mut().rev() {
+            if let Effect::Call(call) = effect
+                && Some(call.answer) == index.map(CallAnswer::Recording)
+            {
+                return call.request.headers.push(UNEXPIRED_TIMEOUT_HEADER, b"true");
+            }
         }
     }
 
@@ -364,6 +378,11 @@ impl EffectRecorder {
                     .get_owner(context)
                     .into_iter()
                     .for_each(|owner| owner.has_awaited_body = true);
+            }
+            InterceptorEvent::TimeoutUnexpired { recording_id, context } => {
+                if let Some(owner) = state.get_owner(context) {
+                    owner.mark_unexpired_timeout(recording_id);
+                }
             }
             InterceptorEvent::KafkaConnected => {
                 state.kafka_activity.connected_at = Some(Instant::now())

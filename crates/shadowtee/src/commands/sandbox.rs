@@ -216,6 +216,7 @@ impl RefusalCounts {
                 }
                 InterceptorEvent::Stubbed { .. }
                 | InterceptorEvent::BodyAwaited { .. }
+                | InterceptorEvent::TimeoutUnexpired { .. }
                 | InterceptorEvent::KafkaConnected
                 | InterceptorEvent::Published { .. }
                 | InterceptorEvent::PacketRefused(_) => {}

@@ -193,10 +193,10 @@ async fn reproduces_recorded_failures_and_trailers() {
         curl -s http://pay.test/short-timeout; echo $?
         curl -s --http2 -D - -o /dev/null https://pay.test/trailers | grep grpc";
     // curl's statuses: 52 is an empty reply, 92 a reset stream and 28 a timeout.
-    assert_eq!(
-        Harness::start().await.run_script(script, handle_call).await,
-        "52\n92\n28\n52\ngrpc-status: 5\r\n"
-    );
+    let mut harness = Harness::start().await;
+    assert_eq!(harness.run_script(script, handle_call).await, "52\n92\n28\n52\ngrpc-status: 5\r\n");
+    let is_unexpired = |event: &&_| matches!(event, InterceptorEvent::TimeoutUnexpired { .. });
+    assert_eq!(harness.other_events.iter().filter(is_unexpired).count(), 1);
 }
 
 #[tokio::test]

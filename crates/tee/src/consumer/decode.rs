@@ -146,6 +146,7 @@ impl Builder {
             origin,
             started_at: MonotonicTime(summary.started_at),
             responded_at: MonotonicTime(summary.responded_at),
+            body_interval: None,
             exchange: Exchange { request, outcome },
             is_oversized: summary.is_oversized,
         }

@@ -1,13 +1,14 @@
 //! Reads one tee's captures and counters, and sends it settings.
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{DropReason, Outcome, ProducerId, RawCapture};
+use shadowtee_capture::{DropReason, Outcome, ProducerId, RawCapture, RawOrigin};
 use shadowtee_config::CaptureConfig;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -151,6 +152,7 @@ impl TeeReader {
             if let Some(mut capture) = capture {
                 self.cursor.read_counts[direction] += 1;
                 let ended_at = descriptor.published_at.load(Relaxed);
+                capture.body_interval = measure_slow_body(&capture, ended_at);
                 limit_stamp_age(&mut capture, ended_at, self.max_stamp_age);
                 return Some(capture);
             }
@@ -311,6 +313,15 @@ impl ConfigWriter {
         settings.config_length.store(json.len() as u64, Relaxed);
         settings.config_hash.store(xxh3_64(&json), Release);
     }
+}
+
+fn measure_slow_body(capture: &RawCapture, ended_at: u64) -> Option<Range<Duration>> {
+    const MIN_BODY_DURATION: Duration = Duration::from_millis(100);
+    let [start, end] = [capture.responded_at.0, ended_at]
+        .map(|time| Duration::from_nanos(time.saturating_sub(capture.started_at.0)));
+    let is_complete_call = !matches!(capture.origin, RawOrigin::Inbound { .. })
+        && capture.exchange.outcome.response().is_some();
+    (is_complete_call && end >= start + MIN_BODY_DURATION).then_some(start..end)
 }
 
 fn limit_stamp_age(capture: &mut RawCapture, ended_at: u64, max_age: Duration) {
