@@ -24,7 +24,7 @@ An empty cell means that no test shows what is open.
 |---|---|---|
 | GROUP-2 | Since the fix of S2, a boolean with an unknown name is `false` in captures and snapshots, so a candidate that always answers `false` matches. | `masking/cleared_boolean_regression_matches.py` |
 | M6 | A tokenized input cannot select its real branch, so a regression there matches. The input is only listed under Untested. | `reports/masked_order_and_prefix.py` |
-| WIRE-3 = AUDIT-12, in part | Only a route's slowest calls are delayed, by three quarters of their latency. A timeout above that matches, as does any for a call below 250 ms, without context or after the response. A body's pauses are not recorded. A removed timeout (RELAY-6) matches without a control or after the response. |  |
+| WIRE-3 = AUDIT-12, in part | Only a route's slowest calls are delayed, by three quarters of their latency. A timeout above that matches, as does any for a call below 250 ms, without context or after the response. A body's pauses are not recorded. A removed timeout (RELAY-6) matches without a control or after the response. | `connectors/short_timeout_of_call_without_context_matches.py` |
 | M5 | Only a route's first 256 matches, one more each second and 1% are executed again, and earlier matches are not revised. | `verdicts/unsampled_regression_matches.py` |
 | AUDIT-6 | `execute_in_lane` (`replay/src/partition/lanes.rs`) cancels a verification if a migration refuses a production row or the change log has ended, and the match stands. | `core/lost_lanes_pass_gate.py` |
 | AUDIT-7 | A cache that another writer's change has outdated is cleared by the lane's restart, and `decide_after_clean_round` (`diff/src/decision.rs`) returns a match. | `core/cache_without_expiry_is_match.py` |
@@ -43,9 +43,9 @@ An empty cell means that no test shows what is open.
 | VALUE-2, in part | A code from too few values shows only after 22 repeats. | `a_code_from_too_few_values_is_found_in_a_short_run` |
 | M13, in part | A run without a control compares no rows, accepts any cookie and any digest of a serial or the time, and finds no mismatch for `idle_timeout` after an untraced gap. | `verdicts/wrong_row_matches_without_control.py`, `without_a_control_a_wrong_row_is_no_match` |
 | USER-21, in part | Without a control, 1 of 12 wrong tokenized dates matched in one of three runs. Inferred: under that run's key, the wrong date was the real one. |  |
-| M14, in part | Without a control, nothing tells a revoked token from a forged one, so a removed revocation check matches. |  |
+| M14, in part | Without a control, nothing tells a revoked token from a forged one, so a removed revocation check matches. | `connectors/removed_revocation_check_matches_without_control.py` |
 | M15, VALUE-4, in part | Not compared: the signature in a call's `authorization` or a key that looks like one, the number of calls that a context-free recording answers, or a stub for a safe method, and calls to either without `baggage`, without a control, or with another number of path segments. A replica in `addresses` accepts writes. | `a_wrong_signature_of_a_call_is_no_match`, `connectors/stub_call_without_context_matches.py`, `a_replica_that_is_listed_in_addresses_refuses_writes` |
-| EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too, or the run has none. |  |
+| EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too, or the run has none. | `connectors/late_stream_message_matches_without_control.py` |
 | M12, in part | A request that writes a large object is `unverified_rows`, and a migration's writes to one are not listed. |  |
 
 ## Sensitive values
