@@ -22,7 +22,6 @@ An empty cell means that no test shows what is open.
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| GROUP-2 | Since the fix of S2, a boolean with an unknown name is `false` in captures and snapshots, so a candidate that always answers `false` matches. | `masking/cleared_boolean_regression_matches.py` |
 | M6 | A tokenized input cannot select its real branch, so a regression there matches. The input is only listed under Untested. | `reports/masked_order_and_prefix.py` |
 | WIRE-3 = AUDIT-12, in part | Only a route's slowest calls are delayed, by three quarters of their latency. A timeout above that matches, as does any for a call below 250 ms, without context or after the response. A body's pauses are not recorded. A removed timeout (RELAY-6) matches without a control or after the response. | `connectors/short_timeout_of_call_without_context_matches.py` |
 | M5 | Only a route's first 256 matches, one more each second and 1% are executed again, and earlier matches are not revised. | `verdicts/unsampled_regression_matches.py` |
@@ -180,7 +179,6 @@ Testers (models) saw these once or read them from the code. None has a script, a
 **Wrong counts, and missing verdicts**
 
 - With random fields and no database, 139 of 175 requests needed a session replay, against 19 on ae52d3d. At volume that may end in `budget`.
-- Unchecked: whether masking version 5 fails a snapshot with a partial unique index or a `CHECK` over booleans or intervals.
 - A finished run of 0.1.0 loses its lines about `undeclared_route` drops and unclassified fields.
 
 **Read from the latest fixes, and not run**

@@ -8,7 +8,7 @@ use crate::fields::KEY_SEPARATOR;
 use crate::policy::{ANY_TABLE, Automaton, Cursor, Segment, Step, Version};
 use crate::token::WordCache;
 use crate::walker::{Walker, get_constant};
-use crate::{Action, MaskError, Masker, REDACTED_TEXT};
+use crate::{Action, MaskError, Masker, Policy, REDACTED_TEXT};
 
 /// Each column has its own cache, of at most 64 KiB.
 const MAX_CACHED_WORD_COUNT: usize = 4096;
@@ -73,6 +73,14 @@ pub fn qualify_schema(name: &str, schema: &str) -> String {
     format!("{name}:{schema}")
 }
 
+impl Policy {
+    /// Returns the rules of every table, and those of `table`.
+    pub(crate) fn get_table_automata(&self, table: &str) -> [&Arc<Automaton>; 2] {
+        [ANY_TABLE, table]
+            .map(|name| self.0.tables.get(name).map_or(&self.0.empty, |rules| &rules.automaton))
+    }
+}
+
 impl ColumnMasker {
     pub(crate) fn new(
         mut masker: Masker,
@@ -84,9 +92,7 @@ impl ColumnMasker {
         masker.caches.words = WordCache::with_max_word_count(MAX_CACHED_WORD_COUNT);
         let table = format_table_name(schema, table);
         let policy = masker.policy();
-        let automata = [ANY_TABLE, &table].map(|name| {
-            policy.0.tables.get(name).map_or(&policy.0.empty, |rules| &rules.automaton).clone()
-        });
+        let automata = policy.get_table_automata(&table).map(Arc::clone);
         let root = Cursor::new(&automata[0], &automata[1]);
         let step = root.compute_step(column).with_stored_name(column);
         let cursor = root.apply_step(step);
@@ -125,6 +131,18 @@ impl ColumnMasker {
     /// Whether a rule selects the column or a field in it.
     pub fn is_classified(&self) -> bool {
         self.is_classified
+    }
+
+    /// Whether the column is a boolean whose values all become false.
+    pub fn clears_booleans(&self) -> bool {
+        self.column_type == ColumnType::Boolean && self.action == Action::Redact
+    }
+
+    /// Whether the column is an `interval` whose values become tokens.
+    pub fn tokenizes_intervals(&self) -> bool {
+        matches!(&self.column_type, ColumnType::Other(name) if name == "interval")
+            && self.action == Action::Tokenize
+            && self.masker.tokenizer.version >= Version::V5
     }
 
     /// Whether every value passes unchanged, so that the caller may skip `mask_value`.

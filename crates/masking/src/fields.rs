@@ -74,6 +74,8 @@ pub struct FieldLog {
     siblings: FxHashMap<u64, FxHashSet<u64>>,
     /// Collects every leaf if present.
     pub samples: Option<SampledFields>,
+    /// If present, collects the paths of the booleans that may have been cleared, and no other field is recorded.
+    pub cleared_paths: Option<BTreeSet<String>>,
 }
 
 impl FieldLog {

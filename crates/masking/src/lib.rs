@@ -5,6 +5,7 @@
 
 mod budget;
 mod cache;
+mod cleared_booleans;
 mod column;
 mod declared_hosts;
 mod detect;

@@ -26,6 +26,8 @@ use crate::{Action, Direction, MAX_BODY_BYTES, MaskError, Policy, redact_text};
 pub const MAX_DEPTH: usize = 256;
 /// Spans this short have few distinct values, so they are cached rather than batched.
 const MAX_FREQUENT_SPAN_LENGTH: usize = 2;
+/// The most cleared booleans that are listed for one exchange or row.
+const MAX_CLEARED_PATH_COUNT: usize = 1024;
 
 /// A shorter span, such as a CVC, can occur in `Walker::masked_texts` by chance.
 const MIN_KNOWN_SPAN_BYTES: usize = 8;
@@ -190,7 +192,13 @@ impl<'a> Walker<'a> {
     pub fn choose_action(&mut self, cursor: Cursor<'a>, value: &str) -> Action {
         let action = cursor.get_action();
         if let Some(log) = &mut self.log {
-            log.record(&self.path, value, action, cursor.is_classified());
+            match &mut log.cleared_paths {
+                None => log.record(&self.path, value, action, cursor.is_classified()),
+                Some(paths) if paths.len() < MAX_CLEARED_PATH_COUNT => {
+                    paths.extend(cursor.may_have_cleared(value).then(|| self.path.clone()))
+                }
+                Some(_) => {}
+            }
         }
         action
     }

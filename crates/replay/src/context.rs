@@ -6,14 +6,15 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use shadowtee_capture::{
-    Capture, CaptureKind, FormatError, PayloadDecoder, Record, SessionHash, SessionId, Timestamp,
+    Capture, CaptureKind, FormatError, PayloadDecoder, Record, RowChange, SessionHash, SessionId,
+    Timestamp,
 };
 use shadowtee_cluster::{NamedService, Run};
 use shadowtee_config::ServiceConfig;
 use shadowtee_diff::{Comparator, Production, RunTraits};
 use shadowtee_interceptor::ContextFreeRecordings;
-use shadowtee_masking::{DeclaredHosts, Masker, Policy, hide_environment};
-use shadowtee_verdict::{RunSummary, Side};
+use shadowtee_masking::{DeclaredHosts, Direction, Masker, Policy, hide_environment};
+use shadowtee_verdict::{RunSummary, Side, UncomparedKind};
 use tokio::sync::Notify;
 
 use crate::credentials::{ReplayTime, TokenSigner};
@@ -52,6 +53,8 @@ pub(crate) struct RunContext {
     /// Empty except in an experiment.
     pub input_changes: RefCell<InputChanges>,
     decoder: RefCell<PayloadDecoder>,
+    /// A clone of `masker` that lists cleared booleans.
+    boolean_masker: RefCell<Masker>,
     declared_hosts: DeclaredHosts,
     failure: RefCell<Option<ReplayError>>,
     failure_signal: Notify,
@@ -89,6 +92,7 @@ impl RunContext {
             name: name.into(),
             decoder: RefCell::new(host.log.create_decoder()?),
             declared_hosts: DeclaredHosts::new(&masker, &run.spec.egress),
+            boolean_masker: RefCell::new(masker.clone()),
             host,
             masker,
             comparator: if keeps_all_evidence {
@@ -154,6 +158,7 @@ impl RunContext {
             self.has_uncorrelated_calls.set(true);
             self.uncorrelated_recordings.borrow_mut().enqueue_record(record);
         } else if let Ok(recording) = self.decode_record(record) {
+            self.count_cleared_fields(&recording);
             self.context_free_recordings.borrow_mut().add(Arc::new(recording));
         }
     }
@@ -183,6 +188,7 @@ impl RunContext {
             // A record that cannot be decoded answers nothing.
             self.decode_record(&record)
                 .into_iter()
+                .inspect(|recording| self.count_cleared_fields(recording))
                 .for_each(|recording| recordings.add_recording(recording));
         }
     }
@@ -198,6 +204,26 @@ impl RunContext {
     /// Makes text that a sandboxed process chose safe to store.
     pub fn scrub_text(&self, text: &str) -> String {
         self.masker.scrub_text(text)
+    }
+
+    /// Counts the cleared booleans of `capture` as uncompared.
+    pub fn count_cleared_fields(&self, capture: &Capture) {
+        let is_inbound = matches!(capture.header.kind, CaptureKind::Inbound { .. });
+        let direction = if is_inbound { Direction::Inbound } else { Direction::Outbound };
+        let mut masker = self.boolean_masker.borrow_mut();
+        self.count_cleared_booleans(masker.list_cleared_fields(direction, &capture.exchange));
+    }
+
+    /// Counts the cleared booleans of `row`, which the control wrote, as uncompared.
+    pub fn count_cleared_columns(&self, row: &RowChange) {
+        self.count_cleared_booleans(self.boolean_masker.borrow_mut().list_cleared_columns(row));
+    }
+
+    fn count_cleared_booleans(&self, names: Vec<String>) {
+        for name in names {
+            let (kind, name) = (UncomparedKind::ClearedBoolean, self.scrub_text(&name));
+            self.summary.borrow_mut().add_uncompared_effect(Side::Candidate, kind, &name, 1);
+        }
     }
 
     /// Counts refusals that belong to no request. `destination` must be scrubbed.

@@ -50,6 +50,10 @@ impl UncomparedEffect {
             UncomparedKind::UnownedWrite => {
                 format!("the {side} executed {name} outside any request ({count})")
             }
+            UncomparedKind::ClearedBoolean => format!(
+                "masking makes {name} false, so its true values were not compared ({count}); \
+                 keep it in the policy, or redact it if it is personal"
+            ),
             UncomparedKind::SchemaChange => format!("the running {side} executed {name} ({count})"),
             UncomparedKind::MigrationSchema => format!("the {side}'s migration {name}"),
             UncomparedKind::MigrationData => {

@@ -29,7 +29,7 @@ pub use crate::redis::RedisSource;
 pub use crate::schedule::{CutReason, ScheduleInput, find_cut_reason, list_expired_generations};
 pub use crate::schema::{
     Column, Constraint, ConstraintKind, DatabaseSchema, NumberType, QualifiedName, Table,
-    ValueType, read_schema,
+    UnenforcedConstraint, ValueType, list_unenforced_constraints, read_schema,
 };
 pub use crate::source::Source;
 pub use masking::mask_column_values;

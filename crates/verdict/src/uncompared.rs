@@ -25,6 +25,8 @@ define_reasons! {
         MigrationData = "migration_data",
         /// Store writes that belong to no request, named by their source, operation and target.
         UnownedWrite = "unowned_write",
+        /// A `false` that masking also writes for `true`, named by its route and selector, or its column.
+        ClearedBoolean = "cleared_boolean",
     }
 }
 

@@ -35,10 +35,12 @@ def test_case(cluster):
         cluster.send_request("read", "GET", f"/products/{product_id}")
     outcomes = cluster.replay_traffic("v2")["read"]
     gate_status, _ = cluster.check_gate()
-    print(cluster.run_command("report"))
+    report = cluster.run_command("report")
+    print(report)
+    is_reported = outcomes["match"] == 0 or "cleared_boolean" in report
     return (
-        outcomes["match"] == 0 or gate_status == 1,
-        f"expected: no match; actual: {dict(outcomes)}, gate exit status {gate_status}",
+        is_reported and gate_status == 1,
+        f"expected: a failed gate; actual: {dict(outcomes)}, gate exit status {gate_status}",
     )
 
 

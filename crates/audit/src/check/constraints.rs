@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, HashSet};
 use shadowtee_database::SqlContext;
 use shadowtee_masking::{Action, Masker};
 use shadowtee_snapshot::{
-    Constraint, ConstraintKind, QualifiedName, mask_column_values, quote_identifier,
+    Constraint, ConstraintKind, QualifiedName, UnenforcedConstraint, list_unenforced_constraints,
+    mask_column_values, quote_identifier,
 };
 use tokio_postgres::{Client, Row};
 
@@ -71,12 +72,15 @@ pub(crate) async fn list_violations(
         };
         let indexes = Vec::from_iter(indexes.iter().filter(is_own));
         let checker = TableChecker::create(client, masker, sample, &mut violations);
-        for constraint in &sample.table.constraints {
+        let unenforced = list_unenforced_constraints(client, &[&sample.table], masker).await?;
+        violations.extend(unenforced.iter().map(|it| checker.describe_unenforced(it)));
+        let is_enforced = |name: &str| unenforced.iter().all(|it| it.name != name);
+        for constraint in sample.table.constraints.iter().filter(|it| is_enforced(&it.name)) {
             if indexes.iter().all(|index| index.get::<_, &str>("name") != constraint.name) {
                 violations.extend(checker.check_constraint(constraint).await);
             }
         }
-        for index in indexes {
+        for index in indexes.into_iter().filter(|index| is_enforced(index.get("name"))) {
             violations.extend(checker.check_index(index).await);
         }
         violations.extend(checker.check_columns().await);
@@ -130,6 +134,15 @@ impl<'a> TableChecker<'a> {
             get_policy_name(&self.sample.table.name),
             columns.join(", ")
         )
+    }
+
+    fn describe_unenforced(&self, constraint: &UnenforcedConstraint) -> Violation {
+        let subject = self.describe_constraint(&constraint.name, &constraint.columns);
+        let message = format!(
+            "the snapshot does not enforce {subject}; keep these columns if the service relies on it"
+        );
+        let violation = self.build_violation(&[], Requirement::Other, message);
+        Violation { kind: FindingKind::UnenforcedConstraint, ..violation }
     }
 
     /// Returns the columns called `names`, if all are stored and masking can change one.

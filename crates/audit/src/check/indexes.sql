@@ -26,4 +26,5 @@ FROM pg_index
 JOIN pg_class AS index ON index.oid = indexrelid
 JOIN pg_class AS owner ON owner.oid = coalesce(pg_partition_root(indrelid), indrelid)
 JOIN pg_namespace ON pg_namespace.oid = owner.relnamespace
-WHERE indisexclusion OR (indisunique AND (indexprs IS NOT NULL OR indpred IS NOT NULL))
+WHERE (indisexclusion OR (indisunique AND (indexprs IS NOT NULL OR indpred IS NOT NULL)))
+  AND NOT index.relispartition

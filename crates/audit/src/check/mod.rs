@@ -39,6 +39,8 @@ pub enum FindingKind {
     DoubtfulKeep,
     /// A migration tool would not find its history in the snapshot.
     MaskedMigrationHistory,
+    /// A snapshot has only a placeholder for a constraint.
+    UnenforcedConstraint,
     /// The inputs cannot confirm a rule or constraint.
     NotChecked,
     /// No rule selects a field or column, so it has the default action.
@@ -55,7 +57,9 @@ impl FindingKind {
     pub fn get_severity(self) -> &'static str {
         match self {
             _ if self.is_error() => "error",
-            Self::DoubtfulKeep | Self::MaskedMigrationHistory => "warning",
+            Self::DoubtfulKeep | Self::MaskedMigrationHistory | Self::UnenforcedConstraint => {
+                "warning"
+            }
             _ => "note",
         }
     }

@@ -3,7 +3,7 @@
 use super::automaton::{Automaton, State};
 use super::{Action, Decision, Level, Version};
 use crate::detect::has_sensitive_value;
-use crate::flags::has_numeric_flags;
+use crate::flags::{has_numeric_flags, is_boolean_text};
 use crate::generalize::Grid;
 use crate::names::{
     NameClass, classify_name, has_only_state_words, inherit_name_class, is_common_name,
@@ -319,6 +319,17 @@ impl<'a> Cursor<'a> {
             && self.get_version() >= Version::V5
             && self.get_action() == Action::Tokenize
             && self.clears_booleans()
+    }
+
+    /// Whether the masked `value` at this position can stand for true, although no rule redacts it.
+    pub fn may_have_cleared(self, value: &str) -> bool {
+        if value == "0" {
+            return self.clears_number("1");
+        }
+        self.clears_booleans()
+            && !(self.get_action() == Action::Redact && self.is_classified())
+            && is_boolean_text(value)
+            && value.contains(['f', 'F'])
     }
 
     /// Whether a leaf at this position is kept, but by no rule other than the `http` preset's.

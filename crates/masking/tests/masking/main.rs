@@ -1,6 +1,7 @@
 //! Tests of the public API.
 
 mod bodies;
+mod cleared_booleans;
 mod codecs;
 mod columns;
 mod detectors;

@@ -394,6 +394,7 @@ impl Environment {
         // The recordings, and the calls that the sides make in their place.
         byte_count += production.calls.iter().map(Capture::estimate_size).sum::<usize>() * 2;
         let slow_calls = list_slow_calls(&production);
+        production.calls.iter().chain([capture]).for_each(|it| context.count_cleared_fields(it));
         let screening = catch_unwind(AssertUnwindSafe(|| {
             let identifiers = &mut session.identifiers.borrow_mut();
             context.comparator.screen_request(identifiers, production, &candidate, control.as_ref())

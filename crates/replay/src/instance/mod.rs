@@ -341,6 +341,10 @@ impl Instance {
             }
             effects.extend(commits.effects);
         }
+        if self.side == Side::Control {
+            let rows = effects.iter().flat_map(Effect::as_rows);
+            rows.for_each(|row| self.context.count_cleared_columns(row));
+        }
         for effect in &mut effects {
             // Field names and the summary show the target.
             if let Effect::Write(write) = effect {

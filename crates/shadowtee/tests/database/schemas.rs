@@ -267,3 +267,43 @@ async fn a_literal_in_the_schema_is_masked() {
     let default = shadow.query("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef").await;
     assert!(!default.contains("Zebediah"), "the schema's text is stored unmasked");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_constraint_over_a_cleared_boolean_or_an_interval_does_not_fail_the_snapshot() {
+    let script = r#"SET ROLE app;
+        CREATE TABLE prices (
+            id int PRIMARY KEY, product_id int, is_superseded bool, is_wholesale bool, is_active bool,
+            period int4range, duration interval CONSTRAINT is_short CHECK (duration = '30 min'),
+            CONSTRAINT has_kind CHECK (is_superseded OR is_wholesale),
+            CONSTRAINT one_kind UNIQUE (product_id, is_wholesale),
+            CONSTRAINT no_overlap EXCLUDE USING gist (period WITH &&) WHERE (NOT is_superseded));
+        CREATE UNIQUE INDEX "One ""price""" ON prices (product_id) WHERE NOT is_superseded;
+        CREATE UNIQUE INDEX one_wholesale ON prices (product_id) WHERE is_wholesale AND id > 0;
+        CREATE UNIQUE INDEX one_inactive ON prices (product_id) INCLUDE (is_wholesale) WHERE NOT is_active;
+        ALTER TABLE prices ADD CONSTRAINT unchecked CHECK (is_superseded <> is_wholesale) NOT VALID;
+        INSERT INTO prices VALUES (1, 1, true, false, false, '[1,5)', '30 min'), (2, 1, false, true, true, '[1,5)', '30 min');
+        CREATE TABLE offers (id int, is_delisted bool, is_lapsed bool, CHECK (is_delisted <> is_lapsed),
+                             UNIQUE (id, is_lapsed)) PARTITION BY LIST (id);
+        CREATE TABLE other_offers PARTITION OF offers DEFAULT;
+        CREATE UNIQUE INDEX ON offers (id) WHERE NOT is_delisted;
+        INSERT INTO offers VALUES (1, true, false), (1, false, true)"#;
+    let policy = "table.'*'.keep = ['id', 'product_id', 'period']";
+    let fixture = Fixture::create(script, policy).await;
+    let database = DatabaseSample::read(&fixture.builder.config, 100).await.unwrap();
+    let mut findings =
+        check_policy(&Policy::parse(policy).unwrap(), &[], Some(&database)).await.unwrap();
+    findings.retain(|finding| finding.kind != FindingKind::Unclassified);
+    let kinds = Vec::from_iter(findings.iter().map(|finding| finding.kind));
+    assert_eq!(kinds, [FindingKind::UnenforcedConstraint; 9], "{findings:?}");
+
+    let shadow = fixture.start_shadow().await;
+    let query = "SELECT count(*), bool_or(is_superseded OR is_wholesale) FROM prices;
+        SELECT count(*), bool_or(is_delisted OR is_lapsed) FROM offers;
+        SELECT indexrelid::regclass::text FROM pg_index
+        WHERE indisunique AND indrelid = 'prices'::regclass ORDER BY 1";
+    assert_eq!(shadow.query(query).await, "2|f\n2|f\none_inactive\none_wholesale\nprices_pkey");
+    let migration = r#"UPDATE prices SET product_id = 2; DROP INDEX "One ""price""";
+        ALTER TABLE prices DROP CONSTRAINT is_short, DROP CONSTRAINT has_kind, DROP CONSTRAINT one_kind,
+            DROP CONSTRAINT no_overlap, DROP CONSTRAINT unchecked"#;
+    shadow.query(migration).await;
+}

@@ -22,6 +22,7 @@ use super::contents::{Entry, remove_with_dependents};
 use super::dump_relay::DumpRelay;
 use super::{Globals, SourceView, Target};
 use crate::error::{Result, SnapshotError};
+use crate::schema::UnenforcedConstraint;
 use crate::source::LockMonitor;
 
 /// The archive is standard input. Parallel jobs open it by name.
@@ -84,11 +85,13 @@ impl SchemaArchive {
         Ok(script.lines().filter(is_stable).map(String::from).collect())
     }
 
-    /// Creates everything that must exist before the rows are loaded.
+    /// Creates everything that must exist before the rows are loaded. The entries of `unenforced` are
+    /// never restored.
     pub(super) async fn restore_definitions(
         mut self,
         target: &Target,
         globals: &Globals,
+        unenforced: &[UnenforcedConstraint],
     ) -> Result<Self> {
         let client = target.connect().await?;
         let result = client.query("SELECT name::text FROM pg_available_extensions", &[]).await;
@@ -97,7 +100,7 @@ impl SchemaArchive {
             entry.get_description().strip_prefix("EXTENSION - ").is_some_and(|name| {
                 OPERATIONAL_EXTENSIONS.contains(&name)
                     || available_extensions.iter().all(|row| row.get::<_, &str>(0) != name)
-            })
+            }) || unenforced.iter().any(|constraint| entry.is_constraint_or_index(constraint.oid))
         });
         self.keep_search_path().describe_path("edit", ARCHIVE_PATH.as_ref())?;
 

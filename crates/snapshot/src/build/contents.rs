@@ -5,6 +5,7 @@ use std::collections::HashSet;
 const DEPENDENCIES_PREFIX: &str = ";\tdepends on:";
 /// Kinds of entries that can belong to an extension's object without depending on its entry.
 const ATTACHMENT_KINDS: [&str; 4] = ["ACL ", "DEFAULT ACL ", "POLICY ", "ROW SECURITY "];
+const CONSTRAINT_KINDS: [&str; 3] = ["CHECK CONSTRAINT ", "CONSTRAINT ", "INDEX "];
 
 #[derive(Clone)]
 pub(super) struct Entry {
@@ -32,6 +33,12 @@ impl Entry {
         self.line.split(';').next().unwrap_or_default()
     }
 
+    /// Whether it creates the constraint or index that has `oid` in production.
+    pub(super) fn is_constraint_or_index(&self, oid: u32) -> bool {
+        self.line.split(' ').nth(2).is_some_and(|text| text.parse() == Ok(oid))
+            && CONSTRAINT_KINDS.iter().any(|kind| self.get_description().starts_with(kind))
+    }
+
     /// Returns what follows the three numbers of the line.
     pub(super) fn get_description(&self) -> &str {
         self.line.splitn(4, ' ').nth(3).unwrap_or_default().trim_end()
@@ -52,7 +59,10 @@ pub(super) fn remove_with_dependents(
             && !entry.get_description().starts_with("TABLE ");
         let is_removed = is_omitted(entry) || is_dependent;
         if is_removed {
-            tracing::warn!("the snapshot omits {}, which cannot run here", entry.get_description());
+            tracing::warn!(
+                "the snapshot omits {}, which cannot run here or on masked rows",
+                entry.get_description()
+            );
             omitted_ids.insert(entry.get_id().to_owned());
         }
         !is_removed

@@ -31,7 +31,7 @@ use self::sequences::Sequences;
 pub(crate) use self::target::Target;
 use crate::error::{Result, SnapshotError};
 use crate::follower::ClusterCopy;
-use crate::schema::{DatabaseSchema, Table, read_major_version};
+use crate::schema::{DatabaseSchema, Table, list_unenforced_constraints, read_major_version};
 use crate::source::LockMonitor;
 use crate::{Phase, Progress, Source};
 
@@ -189,9 +189,13 @@ impl SnapshotBuilder {
         )?;
         let tables = select_tables(&self.config, &schema)?;
         let chunks = rows::plan_chunks(self, &view, &schema, &tables, &target).await?;
+        let all_tables = Vec::from_iter(&schema.tables);
+        let unenforced =
+            list_unenforced_constraints(&view.client, &all_tables, &self.masker).await?;
         globals.remove_missing_locales(&target).await?;
         globals.create_database(&target).await?;
-        let archive = archive.restore_definitions(&target, &globals).await?;
+        let archive = archive.restore_definitions(&target, &globals, &unenforced).await?;
+        target.create_placeholders(&unenforced, |it| &it.constraint_statement).await?;
         target.prepare_tables().await?;
 
         self.progress.start_phase(Phase::Rows);
@@ -201,6 +205,7 @@ impl SnapshotBuilder {
 
         self.progress.start_phase(Phase::Indexes);
         archive.restore_constraints(&target, self.config.snapshot.stream_count).await?;
+        target.create_placeholders(&unenforced, |it| &it.index_statement).await?;
         globals.apply_role_settings(&target).await?;
         Ok(LoadedCluster { target, settings: globals.server_settings, timestamp })
     }

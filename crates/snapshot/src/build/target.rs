@@ -13,6 +13,7 @@ use shadowtee_sandbox::{Sandbox, SandboxSpec};
 use tokio_postgres::Client;
 
 use crate::error::Result;
+use crate::schema::UnenforcedConstraint;
 use crate::{SnapshotBuilder, Source};
 
 /// A failed build is discarded, and the finished one is flushed once, so nothing is flushed here.
@@ -108,6 +109,23 @@ impl Target {
         let client = self.connect().await?;
         for script in [include_str!("prepare_tables.sql"), include_str!("track_new_tables.sql")] {
             client.batch_execute(script).await.describe_sql("set the tables' replica identity")?;
+        }
+        Ok(())
+    }
+
+    /// Executes the statement that `get_statement` returns for each of `constraints`.
+    pub(super) async fn create_placeholders(
+        &self,
+        constraints: &[UnenforcedConstraint],
+        get_statement: fn(&UnenforcedConstraint) -> &Option<String>,
+    ) -> Result<()> {
+        let client = self.connect().await?;
+        for constraint in constraints {
+            if let Some(statement) = get_statement(constraint) {
+                let result = client.batch_execute(statement).await;
+                result
+                    .describe_sql(format_args!("create a placeholder for {}", constraint.name))?;
+            }
         }
         Ok(())
     }

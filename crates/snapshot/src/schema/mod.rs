@@ -1,6 +1,7 @@
 //! What production's catalog says about its tables.
 
 mod types;
+mod unenforced;
 
 use std::collections::HashMap;
 use std::fmt;
@@ -11,6 +12,7 @@ use tokio_postgres::{Client, Row};
 
 use self::types::TypeCatalog;
 pub use self::types::{NumberType, ValueType};
+pub use self::unenforced::{UnenforcedConstraint, list_unenforced_constraints};
 use crate::Source;
 use crate::error::{Result, SnapshotError};
 
