@@ -39,9 +39,9 @@ An empty cell means that no test shows what is open.
 | TABLE-9, in part | As M3, for a late Kafka message. |  |
 | REVIEW-12, M9, VALUE-1, in part | Within a random value, the concurrent replay suspects only a byte of a response or call that has never varied. Rows, orders and constants between parts of varying length depend on sampling (M5). |  |
 | M10, in part | A choice that is fixed for only some requests can be missed, since a field is tested again only after 32 equal values in a row. Requests before a finding stay matches. | `a_choice_that_is_fixed_for_every_other_request_is_found` |
-| VALUE-2, in part | A code from too few values shows only after 22 repeats. | `a_code_from_too_few_values_is_found_in_a_short_run` |
+| VALUE-2, in part | A code from too few values shows only after 22 repeats, or after 24 draws if it is padded with zeros. | `a_code_from_too_few_values_is_found_in_a_short_run` |
 | M13, in part | A run without a control compares no rows, accepts any cookie and any digest of a serial or the time, and finds no mismatch for `idle_timeout` after an untraced gap. | `verdicts/wrong_row_matches_without_control.py`, `without_a_control_a_wrong_row_is_no_match` |
-| USER-21, in part | Without a control, 1 of 12 wrong tokenized dates matched in one of three runs. Inferred: under that run's key, the wrong date was the real one. |  |
+| RELAY-9, in part | The content coding of a call is not compared, nor that of a response without a control. A capture lacks production's. |  |
 | M14, in part | Without a control, nothing tells a revoked token from a forged one, so a removed revocation check matches. | `connectors/removed_revocation_check_matches_without_control.py` |
 | M15, VALUE-4, in part | Not compared: the signature in a call's `authorization` or a key that looks like one, the number of calls that a context-free recording answers, or a stub for a safe method, and calls to either without `baggage`, without a control, or with another number of path segments. A replica in `addresses` accepts writes. | `a_wrong_signature_of_a_call_is_no_match`, `connectors/stub_call_without_context_matches.py`, `a_replica_that_is_listed_in_addresses_refuses_writes` |
 | EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too, or the run has none. | `connectors/late_stream_message_matches_without_control.py` |
@@ -53,9 +53,10 @@ An empty cell means that no test shows what is open.
 |---|---|---|
 | MAINT-3, in part | A restored controller takes the kill switch from an agent, so it is undone if no agent has kept its process or its `settings.json`. |  |
 | S1, in part | Without `known_keys`, a key is stored if it is an English word, has 3 letters, or contains a common word. | `a_key_that_is_a_name_and_an_english_word_is_tokenized_without_known_keys` |
+| S2, in part | A cleared boolean that JSON or a form has only when true, or an undeclared one of Protocol Buffers, shows its value by its presence. | `a_boolean_that_json_omits_if_false_is_stored_alike_for_both_values` |
 | S3, in part | The detectors do not find names, addresses or bare numbers in a kept field. Tokenizing them would undo `keep`. | `a_name_in_a_kept_field_is_tokenized` |
-| S4, in part | Emails, names, numbers and passwords in the schema are copied. Tokens there would cause false mismatches and violate checks. | `a_literal_in_the_schema_is_masked` |
-| S6, in part | Not hidden: a secret in `command` or a mount, one that a service prints only in part, and a second link to the key file. | `a_printed_part_of_an_environment_value_is_hidden` |
+| S4, in part | Names, numbers and passwords in the schema are copied. Tokens there would cause false mismatches and violate checks. | `a_literal_in_the_schema_is_masked` |
+| S6, in part | Not hidden: a secret in `command` or a mount, a printed fragment that is no item, parameter or URL password of a value, and a second link to the key file. | `a_printed_prefix_of_an_environment_value_is_hidden` |
 | MASK-4, in part | `setup` takes a customer's own domain, or one or two subdomains that are English words, for a provider's. | `a_draft_names_no_customers_own_domain` |
 | S7 | Deterministic, format-preserving tokens of short values can be guessed. | `no_short_value_is_its_own_token` |
 | S8 | Certificates never expire and cannot be revoked singly. The chart's workers are `Unconfined` by default. |  |
@@ -87,8 +88,7 @@ An empty cell means that no test shows what is open.
 | AUDIT-5 | A lane has the default in a new column of another session's row, and its mismatch stands. | `core/new_column_of_other_session_is_mismatch.py` |
 | B2, in part | A lane lacks rows that only the candidate inserted or deleted. Its mismatch stands if the concurrent replay did not reproduce production. | `verdicts/lane_lacks_candidate_row_after_staff_write.py` |
 | AUDIT-10, in part | `reorder_window` lets a request overlap an earlier write, and only the slower side sees the row. The sign test exempts only a read that shares a rare value with that write. |  |
-| REVIEW-14, in part | A duration that changes by less than the rest of the request takes, and by more than it varies, needs a `generated` rule. |  |
-| FIELD-5, in part | By the code, a kept HTML page with a name in the element after its label, as in `<td>Surname:</td><td>Lee</td>`, is inconclusive. The comparison masks each text without its label. |  |
+| REVIEW-14, in part | A duration that changes by less than the rest of the request takes, and by more than it varies, needs a `generated` rule. | `a_duration_may_change_by_less_than_the_rest_of_the_request_takes` |
 | GROUP-1, in part | By the code, a backend that uses both `NOTIFY` and `pg_notify` on one channel has a call reported twice if it commits during a read. |  |
 | REVIEW-16, in part | A counter that a timer writes still makes a few requests `nondeterministic`, such as 3 of 150. Above 10%, the gate fails. | `reviews/batched_counter_is_inconclusive.py` |
 | F1 | Without a control or a change log, another actor's write cannot be told from a regression. | `verdicts/staff_write_is_mismatch_without_control.py` |
@@ -110,6 +110,7 @@ An empty cell means that no test shows what is open.
 | B9 | A user's disconnect and Envoy's internal redirect are dropped as `aborted`. Envoy's `response_headers_to_add` count as the service's. | `a_field_that_the_route_adds_to_the_response_is_not_copied` |
 | B11, in part | IDs that are taken for cards can collide. Tokens of checksums, and of packed Protocol Buffers fields without descriptors, can be invalid. | `identifiers_that_are_taken_for_cards_stay_distinct` |
 | LEAK-16, in part | Without `+`, landlines outside 15 countries and numbers of 7 digits have another token. Splitting those would leave more digits of every long ID in clear. | `a_landline_number_has_one_token_with_and_without_its_plus` |
+| RELAY-11, in part | A placeholder for a secret in a call's query, body or an unknown header gives `masking`. A name such as `key` does not tell a secret from data. | `a_placeholder_for_a_secret_in_the_query_of_a_call_matches` |
 | WEB-10, in part | An example shows a token tokenized again if only the snapshot or another request has it. | `an_example_shows_the_token_that_only_the_snapshot_has` |
 
 ## Overload and availability

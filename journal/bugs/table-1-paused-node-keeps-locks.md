@@ -9,5 +9,5 @@
   compares the first word of the name. A read is repeated whenever its session has ended.
 - **Cost:** The role needs `USAGE` on `plpgsql`. The monitor's connection stays for up to 0.5 s after a read.
 - **Test:** `production_conflicts::a_node_that_stops_responding_yields_its_locks`,
-  `poolers::a_read_yields_its_locks_through_a_pooler_that_extends_its_application_name`. TABLE-2 has no test of its own,
-  since the race cannot be forced.
+  `poolers::a_read_yields_its_locks_through_a_pooler_that_extends_its_application_name`. For TABLE-2, a proxy closes the
+  session in `a_session_that_ends_at_the_commit_of_a_copy_does_not_fail_the_next_copy`.

@@ -43,10 +43,17 @@ impl FromStr for RoutePattern {
         Ok(Self {
             method: method.map(String::from),
             authority: (!authority.is_empty()).then(|| authority.into()),
-            segments: segments.iter().map(|text| PathSegment::parse(text).into_owned()).collect(),
+            segments: segments.iter().map(|text| parse_segment(text)).collect(),
             is_prefix,
         })
     }
+}
+
+/// `:name` and `<name>`, as web frameworks write a parameter, mean `{name}`.
+fn parse_segment(text: &str) -> PathSegment {
+    let name = text.strip_prefix(':').or_else(|| text.strip_prefix('<')?.strip_suffix('>'));
+    let text = name.map_or(text.into(), |name| format!("{{{name}}}"));
+    PathSegment::parse(&text).into_owned()
 }
 
 impl RoutePattern {
@@ -69,6 +76,8 @@ mod tests {
     fn matches_method_authority_and_path() {
         let cases = [
             ("/carts/{id}/items", true),
+            ("/carts/:id/items", true),
+            ("/carts/<int:id>/items", true),
             ("POST /carts/*", true),
             ("/carts/7/items/*", true),
             ("/*", true),

@@ -34,9 +34,17 @@ pub trait TextMasker: Send + Sync {
     ) -> bool {
         false
     }
+    /// Whether `request` starts a gRPC or Connect call, whose messages omit a false boolean.
+    fn is_rpc(&self, _request: &Request) -> bool {
+        false
+    }
 }
 
 impl TextMasker for Masker {
+    fn is_rpc(&self, request: &Request) -> bool {
+        self.policy().detect_call(request).is_some()
+    }
+
     fn mask_text(&self, text: &str) -> String {
         self.tokenize_text(text)
     }

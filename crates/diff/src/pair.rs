@@ -14,7 +14,9 @@ use shadowtee_verdict::{Channel, DifferenceKind, Side};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::body::{Format, decode};
-use crate::channel::{SHARED_CALL_SUFFIX, is_request_count, is_side_only_field};
+use crate::channel::{
+    SHARED_CALL_SUFFIX, is_request_count, is_side_only_field, is_unaccepted_encoding,
+};
 use crate::deviation::{ChangedTerm, Deviation};
 use crate::escape::Escaping;
 use crate::identifier::{
@@ -29,6 +31,10 @@ use crate::timestamp::{Time, parse_unix_time};
 use crate::value::{Decimal, Value};
 use crate::walk::{Delta, Operand, Walker};
 
+/// A shorter wrong term too often has production's as its token.
+const MIN_LABELED_LENGTH: usize = 3;
+/// The current date of any time zone starts within this many seconds of the current time.
+const MAX_CURRENT_DATE_SECONDS: u64 = 36 * 3600;
 /// Follows the field of a JSON Web Token in the fields of its claims.
 const CLAIMS_SUFFIX: &str = ".(claims)";
 const ETAG_FIELD: &str = "headers.etag";
@@ -99,6 +105,8 @@ pub(crate) struct Pair<'a> {
     /// Whether the bodies of the two responses have the same bytes.
     pub(crate) has_equal_body: bool,
     pub(crate) has_html_body: bool,
+    /// Production's response body, after another pass of the detectors.
+    scrubbed_page: OnceCell<String>,
     /// An index of `findings.new_keys`.
     pub(crate) new_keys: KeyMap,
     /// Those of them that are integers, and that differ between the sides.
@@ -120,6 +128,7 @@ impl<'a> Pair<'a> {
             lacks_control: false,
             has_equal_body: false,
             has_html_body: false,
+            scrubbed_page: OnceCell::new(),
             new_keys: KeyMap::default(),
             moved_keys: MovedKeys::default(),
             short_keys: HashSet::default(),
@@ -305,6 +314,9 @@ impl<'a> Pair<'a> {
         let is_with_production = matches!(self.relation, Relation::Production(..));
         match is_request_count(field) {
             true => self.is_alone && !is_with_production,
+            false if is_unaccepted_encoding(field) => {
+                !is_with_production && *kind == DifferenceKind::Extra
+            }
             // The header's own field has its presence.
             false if is_side_only_field(field) => {
                 !is_with_production
@@ -407,7 +419,7 @@ impl<'a> Pair<'a> {
         };
         let masked = OnceCell::new();
         let get_masked = || masked.get_or_init(|| mask(actual));
-        let mut has_time = false;
+        let (mut has_time, mut has_echoed_time) = (false, false);
         let mut is_equivalent = |term: &Term| {
             if self.is_mapped(term.reference, term.actual) {
                 return true;
@@ -419,6 +431,17 @@ impl<'a> Pair<'a> {
             if production.is_none() || term.reference.chars().count() != term.actual.chars().count()
             {
                 return false;
+            }
+            if self.is_echoed_time(channel, field, term) {
+                has_echoed_time = true;
+                return false;
+            }
+            if self.has_html_body
+                && field.starts_with("body")
+                && *is_kept
+                && self.is_labeled_value(term)
+            {
+                return true;
             }
             // Detectors claim values that span terms, so the whole text is masked at once.
             let range = term.actual_start..term.actual_start + term.actual.len();
@@ -436,6 +459,7 @@ impl<'a> Pair<'a> {
         // also removes percent-encoding from the text of a body.
         let matches_decoded = || mask(&percent_decode_str(actual).decode_utf8_lossy()) == reference;
         if production.is_some()
+            && !has_echoed_time
             && (get_masked() == reference || (actual.contains('%') && matches_decoded()))
         {
             return (Vec::new(), false);
@@ -461,6 +485,35 @@ impl<'a> Pair<'a> {
         matches!(self.relation, Relation::Production(production, _)
             if self.scope.compare_times(term.reference, term.actual).is_some()
                 && !is_field_kept(self.scope.masker(), production, channel, field))
+    }
+
+    /// Whether production's kept page has the token of `term` where a detector claims it. That can
+    /// depend on a label in another element, which the text of `term` lacks.
+    fn is_labeled_value(&self, term: &Term) -> bool {
+        let Relation::Production(production, _) = self.relation else { return false };
+        let Some(response) = production.capture.exchange.outcome.response() else { return false };
+        let masker = self.scope.masker();
+        if term.actual.len() < MIN_LABELED_LENGTH || masker.mask_text(term.actual) != term.reference
+        {
+            return false;
+        }
+        let scrubbed_page = self
+            .scrubbed_page
+            .get_or_init(|| masker.scrub_text(&String::from_utf8_lossy(&response.body)));
+        let count_tokens = |page| memchr::memmem::find_iter(page, term.reference).count();
+        count_tokens(scrubbed_page.as_bytes()) < count_tokens(&response.body)
+    }
+
+    /// Whether production returned the tokenized time of `term` as it received it, in a run without a
+    /// control. A year has few days, so the side's other time can be that token's value by chance. It
+    /// is no chance if it is the current date.
+    fn is_echoed_time(&self, channel: Channel, field: &str, term: &Term) -> bool {
+        let is_distant =
+            |time: Time| time.seconds.abs_diff(self.scope.now_seconds) > MAX_CURRENT_DATE_SECONDS;
+        self.lacks_control
+            && Time::parse(term.actual).is_some_and(is_distant)
+            && self.is_masked_time(channel, field, term)
+            && matches!(self.relation, Relation::Production(production, _) if production.has_input(term.reference))
     }
 
     fn is_tolerated_time(

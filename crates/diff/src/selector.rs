@@ -38,6 +38,11 @@ pub(crate) fn is_cleared_boolean(
         |text: &str, words: [&str; 3]| words.iter().any(|it| it.eq_ignore_ascii_case(text));
     let value = match (delta.reference.as_deref(), delta.actual.as_deref(), delta.as_texts()) {
         (Some(Value::Bool(false)), Some(Value::Bool(true)), _) => "true",
+        (None, Some(Value::Bool(true)), _)
+            if channel.is_captured() && !delta.field.ends_with(']') =>
+        {
+            "true"
+        }
         (.., Some((reference, actual)))
             if is_any(reference, ["false", "f", "0"]) && is_any(actual, ["true", "t", "1"]) =>
         {
@@ -50,7 +55,8 @@ pub(crate) fn is_cleared_boolean(
         return masker.clears_boolean(None, &keys, value);
     }
     test_captured_field(production, channel, &delta.field, |direction, request, keys| {
-        masker.clears_boolean(Some((direction, request)), keys, value)
+        (delta.reference.is_some() || masker.is_rpc(request))
+            && masker.clears_boolean(Some((direction, request)), keys, value)
     })
 }
 

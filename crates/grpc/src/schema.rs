@@ -1,5 +1,7 @@
 //! The messages and methods of a descriptor set, as tables for the decoder and the encoder.
 
+use std::sync::Arc;
+
 use foldhash::HashMap;
 use prost_reflect::prost::Message;
 use prost_reflect::prost_types::FileDescriptorSet;
@@ -58,6 +60,8 @@ pub(crate) struct MessageType {
     pub kind: MessageKind,
     /// Ordered by number.
     pub fields: Vec<Field>,
+    /// The keys of the booleans that are absent if they are false.
+    pub implicit_boolean_keys: Arc<[String]>,
 }
 
 #[derive(Debug)]
@@ -163,7 +167,8 @@ impl Default for Schema {
             cardinality: Cardinality::Implicit,
             oneof_id: None,
         };
-        let any = MessageType { kind: MessageKind::Any, fields: vec![type_url] };
+        let any =
+            MessageType { kind: MessageKind::Any, fields: vec![type_url], ..Default::default() };
         Self {
             messages: vec![MessageType::default(), any],
             enums: Vec::new(),
@@ -248,7 +253,11 @@ impl Schema {
             }
             _ => MessageKind::Ordinary,
         };
-        MessageType { kind, fields }
+        let booleans = fields.iter().filter(|field| {
+            (field.value_type, field.cardinality) == (ValueType::Bool, Cardinality::Implicit)
+        });
+        let implicit_boolean_keys = booleans.map(|field| field.key.clone()).collect();
+        MessageType { kind, fields, implicit_boolean_keys }
     }
 
     fn convert_kind(&self, kind: Kind, enum_indexes: &HashMap<String, usize>) -> ValueType {

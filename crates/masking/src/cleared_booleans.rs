@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use shadowtee_capture::{Exchange, RowChange};
+use shadowtee_grpc::Call;
 
 use crate::column::format_table_name;
 use crate::fields::{KEY_SEPARATOR, scrub_key};
@@ -19,6 +20,9 @@ impl Masker {
         direction: Direction,
         exchange: &Exchange,
     ) -> Vec<String> {
+        let call = self.policy.detect_call(&exchange.request);
+        let encoded = call.map(|call| encode_exchange(&call, exchange));
+        let exchange = encoded.as_ref().unwrap_or(exchange);
         let selectors = self.collect_cleared_selectors(|masker| {
             // An agent has masked this exchange within the same limits.
             let _ = masker.mask_exchange(direction, exchange);
@@ -62,4 +66,18 @@ impl Masker {
             .map(|path| format_selector(path.split(KEY_SEPARATOR).skip(1).map(scrub_key)))
             .collect()
     }
+}
+
+/// Returns the stored `exchange` of `call` in its wire format. A message that was redacted whole stays.
+fn encode_exchange(call: &Call, exchange: &Exchange) -> Exchange {
+    let mut encoded = exchange.clone();
+    if let Ok(request) = call.encode_request(&exchange.request) {
+        encoded.request = request;
+    }
+    if let Some(response) = encoded.outcome.received_response_mut()
+        && let Ok(encoded_response) = call.encode_response(response)
+    {
+        *response = encoded_response;
+    }
+    encoded
 }

@@ -7,6 +7,7 @@ use base64::engine::general_purpose::STANDARD;
 use ring::aead::{Aad, LessSafeKey, NONCE_LEN, Nonce};
 
 use crate::Key;
+use crate::names::{is_common_name, is_dictionary_name};
 use crate::signature::encryption::create_key;
 
 /// Starts an encrypted value, and names its format version. Runs of earlier releases have none.
@@ -68,8 +69,29 @@ fn list_spellings(value: &str) -> [String; 6] {
     [value.into(), json, form, url, STANDARD.encode(value), hex::encode(value)]
 }
 
+/// Lists `line`, and the parts that a service is likely to parse from it: the items of a list, the values
+/// of its parameters or JSON members, and a URL's password.
+fn list_parts(line: &str) -> impl Iterator<Item = &str> {
+    let is_separator = |symbol: char| symbol.is_whitespace() || ",;&?\"'".contains(symbol);
+    let parts = line.split(is_separator).flat_map(|item| {
+        let user_info = item.split_once("://").and_then(|(_, rest)| rest.rsplit_once('@'));
+        let password = user_info.and_then(|(user_info, _)| user_info.rsplit(':').next());
+        [Some(item), item.split_once('=').map(|(_, value)| value), password]
+    });
+    // A word such as `postgres` or `client_id` also occurs in messages that are not about the value.
+    let is_word = |part: &str| {
+        !part.contains(|symbol: char| symbol.is_ascii_digit())
+            && (is_common_name(part)
+                || (part.chars().all(char::is_alphabetic) && is_dictionary_name(part)))
+    };
+    parts
+        .flatten()
+        .filter(move |part| *part != line && part.len() >= MIN_HIDDEN_LENGTH && !is_word(part))
+        .chain([line])
+}
+
 /// Returns a service's `output` with `${NAME}` for each value of its `environment`, and for each line
-/// of one. A path of this host and an address stay, since they are no secrets.
+/// or part of one. A path of this host and an address stay, since they are no secrets.
 pub fn hide_environment(output: &str, environment: &BTreeMap<String, String>) -> String {
     let is_public = |line: &str| {
         let address = line.split_once("://").map(|(_, rest)| rest.trim_end_matches('/'));
@@ -77,8 +99,9 @@ pub fn hide_environment(output: &str, environment: &BTreeMap<String, String>) ->
             || line.parse::<std::net::SocketAddr>().is_ok()
             || (line.starts_with('/') && std::path::Path::new(line).exists())
     };
-    let lines =
-        environment.iter().flat_map(|(name, value)| value.lines().map(move |line| (name, line)));
+    let lines = environment
+        .iter()
+        .flat_map(|(name, value)| value.lines().flat_map(list_parts).map(move |line| (name, line)));
     let mut secrets = Vec::new();
     for (name, line) in lines.filter(|it| (MIN_HIDDEN_LENGTH..=output.len()).contains(&it.1.len()))
     {

@@ -72,7 +72,7 @@ impl Masker {
         let stored_name = if section.is_some() { value_name } else { "" };
         let enter_value = |name: &str| {
             let step = root.compute_named_step("value", name).with_stored_name(stored_name);
-            root.apply_step(step.into_root("value"))
+            root.apply_step(step.into_root("value")).enter_brackets()
         };
         let is_counter = is_secret_name(value_name)
             && split_name_words(value_name).any(|word| is_listed(COUNTER_WORDS, word));
@@ -150,7 +150,7 @@ impl<'a> RedisKeyMasker<'a> {
     pub fn mask_field_name(&mut self, field: &[u8]) -> PublicResult<Vec<u8>> {
         let field = require_text(field, "field name")?;
         self.write_string(|walker, root, output| {
-            let value = walker.enter_root(root, "value");
+            let value = walker.enter_root(root, "value").enter_brackets();
             let kind = walker.get_key_kind(value, field);
             walker.write_key(kind, field, output)
         })
@@ -246,6 +246,15 @@ mod tests {
                 "{name}"
             );
         }
+    }
+
+    #[test]
+    fn a_field_of_a_declared_hash_that_is_a_proper_name_is_tokenized() {
+        let mut masker = create_masker("redis.'votes:{id}' = {}");
+        let token = masker.tokenize_text("margaret");
+        let mut key_masker = masker.create_redis_masker(b"votes:7").unwrap();
+        assert_eq!(key_masker.mask_field_name(b"margaret").unwrap(), token.as_bytes());
+        assert_eq!(key_masker.mask_field_name(b"sprocket").unwrap(), b"sprocket");
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use shadowtee_capture::Headers;
+use shadowtee_diff::UNACCEPTED_ENCODING;
 use shadowtee_masking::decode_content;
 
 const CONTENT_ENCODING: &str = "content-encoding";
@@ -25,9 +26,53 @@ pub(crate) fn decode_body(headers: &mut Headers, body: &mut Bytes) {
     }
 }
 
+/// Lists the items of the headers called `name`, in lower case.
+fn list_items(headers: &Headers, name: &str) -> Vec<String> {
+    let values = headers.iter().filter(|field| field.0 == name);
+    let items = values.flat_map(|field| field.1.split(|&byte| byte == b','));
+    items
+        .map(|item| String::from_utf8_lossy(item).replace([' ', '\t'], "").to_lowercase())
+        .collect()
+}
+
+/// Marks a response with a field if it has a content coding that `request_headers` do not accept. A
+/// client that sends no `Accept-Encoding` usually decodes none.
+pub(crate) fn mark_unaccepted_coding(request_headers: &Headers, response_headers: &mut Headers) {
+    let is_accepted = |coding: &String| {
+        let offers = list_items(request_headers, "accept-encoding");
+        let find_weight = |name: &str| {
+            let mut offers = offers.iter().map(|it| it.split_once(";q=").unwrap_or((it, "1")));
+            offers.find(|offer| offer.0 == name).map(|offer| offer.1.parse().unwrap_or(1.0))
+        };
+        matches!(&**coding, "" | "identity")
+            || find_weight(coding).or_else(|| find_weight("*")).is_some_and(|weight| weight > 0.0)
+    };
+    if let Some(coding) =
+        list_items(response_headers, CONTENT_ENCODING).iter().find(|it| !is_accepted(it))
+    {
+        response_headers.push(UNACCEPTED_ENCODING, coding.as_bytes());
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_coding_that_the_request_does_not_accept_is_marked() {
+        for (offer, is_marked) in [
+            (Some("br, GZIP; q=0.5"), false),
+            (Some("*"), false),
+            (Some("gzip;q=0, *"), true),
+            (Some("identity"), true),
+            (None, true),
+        ] {
+            let request_headers = Headers::from_iter(offer.map(|it| ("accept-encoding", it)));
+            let mut headers = Headers::from_iter([(CONTENT_ENCODING, "gzip")]);
+            mark_unaccepted_coding(&request_headers, &mut headers);
+            assert_eq!(headers.get(UNACCEPTED_ENCODING).is_some(), is_marked, "{offer:?}");
+        }
+    }
 
     #[test]
     fn a_plain_body_that_is_declared_as_gzip_is_marked() {

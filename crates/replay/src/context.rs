@@ -186,10 +186,10 @@ impl RunContext {
             recordings.dequeue_record(timestamp + self.run.spec.replay.call_window)
         {
             // A record that cannot be decoded answers nothing.
-            self.decode_record(&record)
-                .into_iter()
-                .inspect(|recording| self.count_cleared_fields(recording))
-                .for_each(|recording| recordings.add_recording(recording));
+            if let Ok(recording) = self.decode_record(&record) {
+                self.count_cleared_fields(&recording);
+                recordings.add_recording(recording);
+            }
         }
     }
 

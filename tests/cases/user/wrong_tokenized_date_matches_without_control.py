@@ -14,7 +14,19 @@ if the field is not kept.
 import datetime
 
 from cluster import IS_CONTROL
-from user_cluster import Case
+from user_cluster import Case, UserCluster
+
+# Under this test key, the token of 1974-04-21 is the next day, so the candidate returns the real date.
+MASKING_KEY = (
+    "shadowtee-key-v1:fbf58bb3c4b6e597106464330f86b483b5e11a79e21f10ebbb64ed8e7d69b058:5573ab2b"
+)
+
+
+class FixedKeyCluster(UserCluster):
+    def start_production(self):
+        super().start_production()
+        (self.directory / "masking.key").write_text(MASKING_KEY)
+
 
 case = Case(
     has_control=IS_CONTROL,
@@ -23,6 +35,7 @@ case = Case(
 [outbound."POST /checks"]
 """,
 )
+case.cluster_class = FixedKeyCluster
 
 
 @case.add_provider_route("POST /checks")

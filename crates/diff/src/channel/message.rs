@@ -12,12 +12,19 @@ use crate::value::{Member, Value};
 const CREDENTIAL_SUFFIX: &str = ".(credential)";
 /// It counts other requests too, so it is comparable only where both sides have had the same.
 const REMAINING_PREFIX: &str = "x-ratelimit-remaining";
+/// The header by which the caller marks a side's response in a coding that the request does not accept.
+pub const UNACCEPTED_ENCODING: &str = "unaccepted-content-encoding";
 
 /// Whether no side can have production's value in `field`.
 pub(crate) fn is_side_only_field(field: &str) -> bool {
     field.ends_with(CREDENTIAL_SUFFIX)
         || is_request_count(field)
         || field.ends_with(UNEXPIRED_TIMEOUT_HEADER)
+        || is_unaccepted_encoding(field)
+}
+
+pub(crate) fn is_unaccepted_encoding(field: &str) -> bool {
+    field.strip_prefix("headers.") == Some(UNACCEPTED_ENCODING)
 }
 
 pub(crate) fn is_request_count(field: &str) -> bool {
@@ -82,7 +89,10 @@ fn is_incidental(name: &str) -> bool {
 
 /// A sandboxed service has no real credential, and a report must not show one.
 fn is_credential(name: &str) -> bool {
-    matches!(name, "authorization" | "x-api-key")
+    matches!(
+        name,
+        "apikey" | "authorization" | "ocp-apim-subscription-key" | "x-amz-security-token"
+    ) || name.ends_with("api-key")
 }
 
 fn list_compared_fields(headers: &Headers) -> impl Iterator<Item = (&str, &[u8])> {

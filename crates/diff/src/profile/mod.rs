@@ -4,6 +4,7 @@
 //! every other field the candidate must equal the control.
 
 mod duration;
+mod edges;
 mod format;
 mod invariants;
 mod noise;
@@ -13,6 +14,7 @@ use foldhash::{HashMap, HashSet};
 use shadowtee_verdict::DifferenceKind;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use self::edges::Edges;
 use self::format::ValueFormat;
 pub(crate) use self::invariants::Noise;
 pub(crate) use self::reuse::ReuseCheck;
@@ -54,6 +56,7 @@ struct FieldProfile {
     has_repeated_value: bool,
     /// How many values the control and the candidate have repeated.
     repeat_counts: [u32; 2],
+    edges: Edges,
     /// Whether two random values of the control have had a part in common.
     has_constant_part: bool,
     /// Whether a part of its values has changed only with new processes.

@@ -161,10 +161,16 @@ impl Scope<'_> {
                     for (count, found) in field.repeat_counts.iter_mut().zip([control, candidate]) {
                         *count = count.saturating_add((found == Occurrence::Second).into());
                     }
+                    if control == Occurrence::First
+                        && self.compare_times(&term.actual, &term.reference).is_none()
+                    {
+                        field.edges.add_draws(term);
+                    }
                 }
                 let [control_count, candidate_count] = field.repeat_counts;
                 if candidate_count.saturating_sub(MIN_SURPLUS_REPEAT_COUNT) / REPEAT_FACTOR
                     > control_count
+                    || field.edges.has_padding()
                 {
                     deviation.kind = DifferenceKind::Reused;
                     return true;

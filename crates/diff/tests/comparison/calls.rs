@@ -258,3 +258,16 @@ fn a_timeout_that_does_not_expire_is_compared_only_with_the_control() {
         assert_eq!(Session::new().describe("GET /a", sides), expected);
     }
 }
+
+#[test]
+fn a_placeholder_for_a_providers_secret_is_compared_only_between_the_sides() {
+    for name in ["x-amz-security-token", "x-goog-api-key"] {
+        for (candidate_secret, expected) in [("placeholder", "match"), ("other", "mismatch")] {
+            let sides = ["AbC93kdLq0Zx81mnPw4T", "placeholder", candidate_secret].map(|secret| {
+                respond_ok("{}").with_call("POST /a", "").with_call_header(name, secret)
+            });
+            let description = Session::new().describe("POST /a", sides);
+            assert!(description.starts_with(expected), "{name}: {description}");
+        }
+    }
+}

@@ -248,3 +248,16 @@ fn a_fixed_choice_beside_a_serial_is_a_mismatch() {
         assert_eq!(verdicts.last().unwrap(), expected, "{verdicts:?}");
     }
 }
+
+#[test]
+fn a_code_that_is_padded_with_zeros_is_found_in_a_short_run() {
+    let mut session = Session { is_verified: true, ..Session::new() };
+    let mut descriptions = (0..32).map(|_| {
+        session.describe_service("POST /a", |execution| {
+            let step = execution.select(1, 1000);
+            let code = execution.random.draw_below(1_000_000) / step * step;
+            respond_with_text("pin", &format!("{code:06}"))
+        })
+    });
+    assert!(descriptions.any(|description| description == "mismatch; body.pin reused"));
+}

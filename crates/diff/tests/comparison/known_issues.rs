@@ -45,3 +45,27 @@ fn a_code_from_too_few_values_is_found_in_a_short_run() {
     });
     assert!(descriptions.any(|description| description != "match"), "VALUE-2");
 }
+
+#[test]
+#[should_panic(expected = "REVIEW-14")]
+fn a_duration_may_change_by_less_than_the_rest_of_the_request_takes() {
+    let mut session = Session::new();
+    for _ in 0..8 {
+        let description = session.describe_service("POST /a", |execution| {
+            let reported_us =
+                execution.select(50_000, 10_000) + execution.random.draw_below(2000) as u64;
+            let mut behavior = respond_with_field("n", format!("{:.1}", reported_us as f64 / 1e3));
+            behavior.latency = std::time::Duration::from_micros(reported_us + 100_000);
+            behavior
+        });
+        assert_eq!(description, "match", "REVIEW-14");
+    }
+}
+
+#[test]
+#[should_panic(expected = "RELAY-11")]
+fn a_placeholder_for_a_secret_in_the_query_of_a_call_matches() {
+    let sides = ["AbC93kdLq0Zx81mnPw4T", "placeholder", "placeholder"]
+        .map(|secret| respond_ok("{}").with_call(&format!("POST /a?key={secret}"), ""));
+    assert_eq!(Session::new().describe("POST /a", sides), "match", "RELAY-11");
+}

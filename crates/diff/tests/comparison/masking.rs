@@ -266,3 +266,32 @@ fn without_a_control_a_digest_that_is_not_productions_is_inconclusive() {
         assert!(description.contains("body.signature changed (unattributed)"), "{description}");
     }
 }
+
+#[test]
+fn without_a_control_a_wrong_date_is_no_match_although_it_is_the_value_of_productions_token() {
+    let policy = "[inbound.'POST /a']";
+    let masker = Session::with_policy(policy).masker.unwrap();
+    let dates = (1950..2000).flat_map(|year| {
+        (1..=12).flat_map(move |month| {
+            (13..28).map(move |day| [day, day + 1].map(|day| format!("{year}-{month:02}-{day}")))
+        })
+    });
+    // A candidate that subtracts one day from the token returns the real date.
+    let [date, _] = { dates }.find(|[date, next]| masker.tokenize_text(date) == *next).unwrap();
+    let sides = [&*format!(r#"{{"born":"{date}"}}"#); 3].map(respond_ok);
+    let mut session = Session::with_policy(policy).without_control();
+    let description = session.describe(&format!("POST /a?born={date}"), sides);
+    assert!(description.starts_with("masking; body.born changed"), "{description}");
+}
+
+#[test]
+fn a_kept_page_matches_although_a_name_follows_its_label_in_another_element() {
+    for (name, expected) in [("Lee", "match"), ("Kim", "mismatch")] {
+        let sides = ["Lee", "Lee", name].map(|name| {
+            respond_ok(&format!("<!DOCTYPE html><html><td>Surname:</td><td>{name}</td> </html>"))
+        });
+        let mut session = Session::with_policy("[inbound.'GET /a']\nkeep = ['response']");
+        let description = session.describe("GET /a", sides);
+        assert!(description.starts_with(expected), "{description}");
+    }
+}

@@ -415,3 +415,19 @@ fn an_equivalent_escape_beside_a_random_value_matches() {
         }
     }
 }
+
+#[test]
+fn only_a_candidate_that_adds_an_unaccepted_content_coding_is_a_mismatch() {
+    for (marks, expected) in [
+        ([false, false, true], "mismatch"),
+        ([false, true, true], "match"),
+        ([false, true, false], "match"),
+    ] {
+        let sides = marks.map(|is_marked| match is_marked {
+            true => respond_ok("{}").with_header(shadowtee_diff::UNACCEPTED_ENCODING, "gzip"),
+            false => respond_ok("{}"),
+        });
+        let description = Session::new().describe("GET /a", sides);
+        assert!(description.starts_with(expected), "{marks:?}: {description}");
+    }
+}

@@ -174,6 +174,10 @@ impl Decoder<'_, '_> {
             return Ok(());
         }
         self.open_field_count += field_count;
+        if !message.implicit_boolean_keys.is_empty() {
+            let entry = (self.document.json.len(), message.implicit_boolean_keys.clone());
+            self.document.implicit_booleans.push(entry);
+        }
         self.document.json.push('{');
         if message.kind != MessageKind::Any || !self.write_known_any(&occurrences, depth)? {
             let is_same_field = |left: &Occurrence, right: &Occurrence| {

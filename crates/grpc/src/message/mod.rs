@@ -8,6 +8,7 @@ mod encode;
 mod json_maps;
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use shadowtee_codec::json::to_printable_text;
 use shadowtee_codec::protobuf_wire::{MAX_FIELD_NUMBER, WireType};
@@ -24,11 +25,22 @@ pub struct Document {
     pub json: String,
     /// The offset in `json` of the opening brace of each map, in ascending order.
     pub map_offsets: Vec<usize>,
+    /// The offset of each message that has booleans which are absent if false, and their keys, in
+    /// ascending order of offsets.
+    implicit_booleans: Vec<(usize, Arc<[String]>)>,
     /// Whether it was JSON on the wire. Otherwise the other objects have only the keys of a schema and
     /// field numbers.
     pub is_verbatim: bool,
     /// The bytes that were copied to merge the parts of its messages.
     merged_byte_count: usize,
+}
+
+impl Document {
+    /// Returns the keys of the booleans that the message at `offset` of `json` has only if they are true.
+    pub fn get_implicit_boolean_keys(&self, offset: usize) -> &[String] {
+        let index = self.implicit_booleans.binary_search_by_key(&offset, |entry| entry.0);
+        index.map_or(&[], |index| &self.implicit_booleans[index].1)
+    }
 }
 
 /// Whether `key` is that of a field that the schema lacks, such as `f7` or `f7_fixed64`.

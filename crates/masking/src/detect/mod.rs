@@ -94,12 +94,12 @@ fn find_spans(
     nesting: Nesting,
     version: Version,
 ) -> impl Iterator<Item = (Range<usize>, SpanKind)> {
-    let mut marked = find_marked_value(text, 0);
+    let mut marked = find_marked_value(text, 0, version);
     let mut runs = find_sensitive_runs(text, nesting, version).peekable();
     let (mut cue_end, mut sensitive_end) = (None, 0);
     split_versioned_spans(text, version).filter(move |(range, kind)| {
         while let Some(passed) = marked.as_ref().filter(|value| value.end <= range.start) {
-            marked = find_marked_value(text, passed.end);
+            marked = find_marked_value(text, passed.end, version);
         }
         while runs.next_if(|run| run.end <= range.start).is_some() {}
         let span = &text[range.clone()];
@@ -156,14 +156,16 @@ fn match_phone(text: &str) -> usize {
 }
 
 /// Returns the first range at or after `start` that punctuation marks as sensitive.
-fn find_marked_value(text: &str, start: usize) -> Option<Range<usize>> {
+fn find_marked_value(text: &str, start: usize, version: Version) -> Option<Range<usize>> {
     let bytes = text.as_bytes();
     (start..text.len()).filter(|&index| b"=:$-".contains(&bytes[index])).find_map(|index| {
         let (before, rest) = text.split_at(index);
         let value = match bytes[index] {
             b'-' => match_private_key(before, rest),
             b'$' => match_password_hash(rest),
-            _ => match_user_info(rest).or_else(|| match_labelled_value(before, rest)),
+            _ => match_user_info(rest)
+                .or_else(|| match_labelled_value(before, rest))
+                .or_else(|| match_php_member(before, rest).filter(|_| version >= Version::V5)),
         };
         value.filter(|value| !value.is_empty()).map(|value| index + value.start..index + value.end)
     })
@@ -192,14 +194,35 @@ fn match_user_info(text: &str) -> Option<Range<usize>> {
     (end == b'@').then_some(3..3 + length)
 }
 
+/// Returns the identifier that ends `label`.
+fn get_last_name(label: &str) -> &str {
+    let is_member = |byte: &u8| byte.is_ascii_alphanumeric() || b"_-".contains(byte);
+    let name_length = label.bytes().rev().take(MAX_LABEL_LENGTH).take_while(is_member).count();
+    &label[label.len() - name_length..]
+}
+
+/// Matches the value of a sensitive name in PHP's `"NAME";s:LENGTH:"VALUE"`, `"NAME";i:VALUE` or a
+/// session's `NAME|s:LENGTH:"VALUE"`. `text` starts at the colon after the letter of the type.
+fn match_php_member(before: &str, text: &str) -> Option<Range<usize>> {
+    let label = before.strip_suffix(['s', 'i'])?;
+    let label = label.strip_suffix("\";").or_else(|| label.strip_suffix('|'))?;
+    let digits_end = 1 + text.strip_prefix(':')?.bytes().take_while(u8::is_ascii_digit).count();
+    if classify_name(get_last_name(label)) == NameClass::Ordinary {
+        return None;
+    }
+    let Some(value) = text[digits_end..].strip_prefix(":\"") else {
+        return before.ends_with('i').then_some(1..digits_end);
+    };
+    let start = text.len() - value.len();
+    Some(start..start + value.floor_char_boundary(text[1..digits_end].parse().ok()?))
+}
+
 /// Matches the value after the `=` or `:` that starts `text`, if `before` ends with a sensitive name.
 fn match_labelled_value(before: &str, text: &str) -> Option<Range<usize>> {
     const QUOTES: [char; 2] = ['"', '\''];
     let label = before.strip_suffix(QUOTES).unwrap_or(before);
     let label = label.strip_suffix(['\\', ']', ' ']).unwrap_or(label);
-    let is_member = |byte: &u8| byte.is_ascii_alphanumeric() || b"_-".contains(byte);
-    let name_length = label.bytes().rev().take(MAX_LABEL_LENGTH).take_while(is_member).count();
-    let name = &label[label.len() - name_length..];
+    let name = get_last_name(label);
     // Each colon of a time has digits before it.
     if name.bytes().rev().take(2).all(|byte| byte.is_ascii_digit())
         || classify_name(name) == NameClass::Ordinary

@@ -45,7 +45,9 @@ pub fn decode_content<'b>(body: &'b [u8], codings: &str) -> Result<Cow<'b, [u8]>
         let mut decoded = Vec::new();
         let result = create_decoder(&name.to_ascii_lowercase(), &content)
             .ok_or_else(|| {
-                MaskError::undecodable("the content coding is not gzip, deflate, br or zstd")
+                MaskError::undecodable(
+                    "the content coding is not gzip, deflate, br or zstd, nor valid aws-chunked",
+                )
             })?
             .take(limit.min(get_decompression_limit()) as u64 + 1)
             .read_to_end(&mut decoded);
@@ -77,6 +79,24 @@ pub(crate) fn create_decoder<'b>(name: &str, input: &'b [u8]) -> Option<Box<dyn 
             decoder.window_log_max(MAX_ZSTD_WINDOW_LOG).ok()?;
             Box::new(decoder)
         }
+        ("aws-chunked", _) => Box::new(std::io::Cursor::new(join_chunks(input)?)),
         _ => return None,
     })
+}
+
+/// Returns the data of the chunks in `input`, without their signatures and the checksum trailer.
+fn join_chunks(mut input: &[u8]) -> Option<Vec<u8>> {
+    let mut content = Vec::new();
+    loop {
+        let httparse::Status::Complete((start, size)) = httparse::parse_chunk_size(input).ok()?
+        else {
+            return None;
+        };
+        if size == 0 {
+            return Some(content);
+        }
+        let (data, rest) = input[start..].split_at_checked(size.try_into().ok()?)?;
+        content.extend_from_slice(data);
+        input = rest.strip_prefix(b"\r\n")?;
+    }
 }

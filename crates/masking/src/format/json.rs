@@ -10,7 +10,7 @@ use super::rpc::KeySource;
 use crate::Action;
 use crate::budget::count_step;
 use crate::error::Result;
-use crate::policy::{Cursor, KeyKind};
+use crate::policy::{Cursor, KeyKind, Version};
 use crate::token::{MIN_CARD_LENGTH, SpanKind, TokenBatch};
 use crate::walker::{Walker, may_be_json};
 
@@ -97,9 +97,8 @@ impl<'a> Walker<'a> {
             Some(b'n') => return document.reader.expect_literal("null").map(drop),
             Some(byte @ (b't' | b'f')) => {
                 let literal = if byte == b't' { "true" } else { "false" };
-                let action = self.choose_action(cursor, document.reader.expect_literal(literal)?);
-                let is_redacted = (action == Action::Redact && cursor.is_classified())
-                    || cursor.clears_booleans();
+                self.choose_action(cursor, document.reader.expect_literal(literal)?);
+                let is_redacted = is_boolean_replaced(cursor);
                 if is_redacted {
                     document.rewriter.copy_until(start).push_str("false");
                 }
@@ -179,6 +178,31 @@ impl<'a> Walker<'a> {
         }
     }
 
+    /// Lists and records the cleared booleans that the next object of `document` has only if they are
+    /// true. They are omitted, since a stored `false` would show that they were true.
+    fn list_omitted_keys<'s>(
+        &mut self,
+        cursor: Cursor<'a>,
+        document: &Document<'s>,
+    ) -> Vec<&'s str> {
+        let Some(decoded) = document.decoded.filter(|_| self.tokenizer.version >= Version::V5)
+        else {
+            return Vec::new();
+        };
+        let (path_length, mut keys) = (self.path.len(), Vec::new());
+        for key in decoded.get_implicit_boolean_keys(document.reader.index) {
+            let step = KeySource::Schema.adjust_step(cursor, key, self.get_step(&cursor, key));
+            let field = cursor.apply_step(step);
+            if is_boolean_replaced(field) {
+                self.extend_path(step, key);
+                self.choose_action(field, "false");
+                self.path.truncate(path_length);
+                keys.push(key.as_str());
+            }
+        }
+        keys
+    }
+
     #[inline(never)]
     fn visit_object(&mut self, cursor: Cursor<'a>, document: &mut Document) -> Result<()> {
         let (path_length, origin) = (self.path.len(), cursor.get_origin());
@@ -186,6 +210,7 @@ impl<'a> Walker<'a> {
         let key_source = document.decoded.map_or(KeySource::Text, |decoded| {
             self.get_key_source(cursor, decoded, document.reader.index)
         });
+        let omitted_keys = self.list_omitted_keys(cursor, document);
         document.reader.expect_byte(b'{')?;
         if document.reader.take_byte(b'}') {
             return Ok(());
@@ -220,7 +245,19 @@ impl<'a> Walker<'a> {
             }
             reader.expect_byte(b':')?;
             let field = cursor.apply_step(step);
-            if field.get_action() != Action::Keep || is_sampling || !self.skip_kept_value(reader)? {
+            if omitted_keys.contains(&key) && !is_sampling {
+                reader.expect_literal("true")?;
+                // Decoded messages have no white space. One of the member's commas is removed with it.
+                let output = document.rewriter.copy_until(key_start - 1);
+                let has_next_member = reader.peek_byte() == Some(b',');
+                if !has_next_member && output.ends_with(',') {
+                    output.pop();
+                }
+                document.rewriter.skip_until(reader.index + usize::from(has_next_member));
+            } else if field.get_action() != Action::Keep
+                || is_sampling
+                || !self.skip_kept_value(reader)?
+            {
                 self.extend_path(step, key);
                 self.visit_json(field, document)?;
                 self.path.truncate(path_length);
@@ -230,6 +267,11 @@ impl<'a> Walker<'a> {
             }
         }
     }
+}
+
+/// Whether a JSON boolean at `cursor` becomes `false`.
+fn is_boolean_replaced(cursor: Cursor) -> bool {
+    (cursor.get_action() == Action::Redact && cursor.is_classified()) || cursor.clears_booleans()
 }
 
 /// Escapes `output[start..]` as the content of a JSON string, and appends the closing quote.

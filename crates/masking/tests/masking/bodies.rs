@@ -358,3 +358,11 @@ fn a_short_utf8_name_in_a_body_with_a_single_byte_label_is_tokenized() {
         assert!(masked.body.starts_with(tokenize(name).as_bytes()), "{name} in {charset}");
     }
 }
+
+#[test]
+fn decodes_the_aws_chunked_coding() {
+    let body =
+        b"3;chunk-signature=0a\r\n[1,\r\n2\r\n2]\r\n0\r\nx-amz-checksum-crc32:AAAAAA==\r\n\r\n";
+    assert_eq!(*shadowtee_masking::decode_content(body, "aws-chunked").unwrap(), *b"[1,2]");
+    assert!(shadowtee_masking::decode_content(&body[..30], "aws-chunked").is_err());
+}

@@ -192,3 +192,14 @@ fn a_graphql_request_is_recognized_by_an_escaped_key() {
     let masked = crate::mask_body("shared.keep = ['request.query']", JSON, body);
     assert!(masked.contains("user(name") && !masked.contains("Margaret"), "{masked}");
 }
+
+#[test]
+fn finds_the_values_of_sensitive_names_in_phps_serialization() {
+    let (text, expected) = expand_template(
+        r#"surname|s:3:"«Lee»";user|a:3:{s:8:"password";s:8:"«hunter2y»";s:3:"pin";i:«4821»;s:4:"plan";s:4:"gold";}"#,
+    );
+    assert_eq!(create_masker("").scrub_text(&text), expected);
+    for masker in super::create_earlier_maskers() {
+        assert_eq!(masker.scrub_text(&text), text);
+    }
+}

@@ -40,3 +40,18 @@ fn a_value_that_is_printed_with_escapes_is_replaced_too() {
         assert_eq!(hide_environment(&format!("<{printed}>"), &environment), "<${KEY}>");
     }
 }
+
+#[test]
+fn a_printed_part_of_a_value_is_replaced_too() {
+    for value in [
+        "correct-horse,battery-staple",
+        "postgres://postgres:correct-horse@db.test/shop",
+        "host=localhost password=correct-horse",
+        "https://api.test/v1?key=correct-horse&mode=production",
+        r#"{"client_id":"correct-horse"}"#,
+    ] {
+        let environment = [("KEY".into(), value.into())].into();
+        let output = hide_environment("production localhost client_id correct-horse", &environment);
+        assert_eq!(output, "production localhost client_id ${KEY}", "{value}");
+    }
+}

@@ -158,3 +158,20 @@ fn the_map_keys_of_a_message_in_a_query_string_are_tokenized() {
     let mut pairs = form_urlencoded::parse(target.split_once('?').unwrap().1.as_bytes());
     assert_eq!(pairs.next().unwrap().1, expected);
 }
+
+#[test]
+fn a_cleared_boolean_is_stored_alike_whether_it_was_true_or_absent() {
+    let fields = "bool has_lupus = 4; bool is_paid = 5; bool vegan = 6; bool is_boxed = 7; map<";
+    let mut masker = Shop::create(&PROTO.replace("map<", fields)).create_masker("");
+    for bits in 0..16_u8 {
+        let numbers = (4..8_u8).filter(|number| bits >> (number - 4) & 1 == 1);
+        let message = Vec::from_iter(numbers.flat_map(|number| [number << 3, 1]));
+        let body = [&[0, 0, 0, 0, message.len() as u8], &message[..]].concat();
+        let exchange = build_exchange("POST /shop.Shop/Get", &[GRPC_HEADER], &body);
+        let masked = masker.mask_exchange(Direction::Inbound, &exchange).unwrap();
+        assert_eq!(masked.request.body, if bits & 2 == 0 { "{}" } else { r#"{"is_paid":true}"# });
+        let names = masker.list_cleared_fields(Direction::Inbound, &masked);
+        let keys = Vec::from_iter(names.iter().filter_map(|name| name.rsplit('.').next()));
+        assert_eq!(keys, ["has_lupus", "is_boxed", "vegan"]);
+    }
+}

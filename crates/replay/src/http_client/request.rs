@@ -19,6 +19,8 @@ pub(crate) struct WireRequest {
     pub(super) message: Message,
     /// Decodes the response, if the request is one of gRPC, gRPC-Web or Connect.
     pub call: Option<Call>,
+    /// Its `Accept-Encoding` headers.
+    pub accepted_codings: Headers,
 }
 
 #[derive(Debug)]
@@ -43,12 +45,14 @@ impl WireRequest {
         if !is_token(method) || !is_word(target) || !is_word(authority) {
             return Err(InvalidRequest);
         }
+        let accepted_codings =
+            headers.iter().filter(|field| field.0 == "accept-encoding").collect();
         if call.as_ref().is_some_and(Call::needs_http2) {
             let mut fields = Headers::with_capacity(headers.as_bytes().len() + EXTRA_CAPACITY);
             let baggage = visit_fields(headers, context, |name, value| fields.push(name, value))?;
             fields.push(BAGGAGE_HEADER, &baggage);
             let request = build_request(method, authority, target, &fields, body.clone())?;
-            return Ok(Self { message: Message::Http2(request.into()), call });
+            return Ok(Self { message: Message::Http2(request.into()), call, accepted_codings });
         }
         let lengths = [authority.len(), target.len(), headers.as_bytes().len(), body.len()];
         let mut bytes = Vec::with_capacity(lengths.iter().sum::<usize>() + EXTRA_CAPACITY);
@@ -66,7 +70,11 @@ impl WireRequest {
         for part in [b"\r\n", BAGGAGE_HEADER.as_bytes(), b": ", &baggage, b"\r\n\r\n", body] {
             bytes.extend_from_slice(part);
         }
-        Ok(Self { message: Message::Http1 { bytes, is_head: method == "HEAD" }, call })
+        Ok(Self {
+            message: Message::Http1 { bytes, is_head: method == "HEAD" },
+            call,
+            accepted_codings,
+        })
     }
 }
 

@@ -14,7 +14,7 @@ fn serialize_request(request: &Request, context: CallContext) -> Vec<u8> {
 
 fn build_wire_request() -> WireRequest {
     let message = Message::Http1 { bytes: b"POST / HTTP/1.1\r\n\r\n".into(), is_head: false };
-    WireRequest { message, call: None }
+    WireRequest { message, call: None, accepted_codings: Default::default() }
 }
 
 #[test]

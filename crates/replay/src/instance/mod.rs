@@ -28,6 +28,7 @@ use self::service_log::ServiceLog;
 use self::store::{Commits, SavedWrites, Store, StoreError};
 pub(crate) use self::stores::Stores;
 use crate::ReplayError;
+use crate::content_coding::mark_unaccepted_coding;
 use crate::context::{RunContext, to_system_time};
 use crate::http_client::{Connection, ConnectionPool, WireRequest};
 use crate::rpc::decode_response;
@@ -291,6 +292,7 @@ impl Instance {
         match &mut outcome {
             Outcome::Response(response) => {
                 self.alive_at.set(ended_at);
+                mark_unaccepted_coding(&request.accepted_codings, &mut response.headers);
                 decode_response(request.call.as_ref(), response);
             }
             Outcome::Failure(Failure::Timeout | Failure::ConnectFailed)

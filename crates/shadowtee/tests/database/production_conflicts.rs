@@ -200,3 +200,51 @@ async fn a_snapshot_without_a_lock_conflict_needs_no_privilege_to_terminate() {
         INSERT INTO notes SELECT md5(n::text) FROM generate_series(1, 50000) n";
     Fixture::create(script, "").await.builder.create_snapshot().await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_session_that_ends_at_the_commit_of_a_copy_does_not_fail_the_next_copy() {
+    let script =
+        "SET ROLE app; CREATE TABLE notes AS SELECT 1 AS id; CREATE TABLE orders AS SELECT 2 AS id";
+    let mut fixture = Fixture::create(script, KEEP_ALL_POLICY).await;
+    fixture.builder.config.snapshot.stream_count = 1;
+    let listener = TcpListener::bind(allocate_address()).await.unwrap();
+    let (address, server) = (listener.local_addr().unwrap(), fixture.production.address);
+    let url = fixture.production.format_url("reader");
+    fixture.builder.config.source_url =
+        Some(url.replace(&server.to_string(), &address.to_string()));
+    let disconnection = CancellationToken::new();
+    // It closes each connection at the first `COMMIT` after a `COPY`.
+    let forward_connection = move |mut client: TcpStream, disconnection: CancellationToken| async move {
+        let mut server = TcpStream::connect(server).await.unwrap();
+        [&client, &server].iter().for_each(|socket| socket.set_nodelay(true).unwrap());
+        let ((mut client_reader, mut client_writer), (mut reader, mut writer)) =
+            (client.split(), server.split());
+        let forward_requests = async {
+            let (mut buffer, mut has_copied) = (vec![0; 1 << 16], false);
+            while let Ok(length @ 1..) = client_reader.read(&mut buffer).await {
+                let has_text =
+                    |text: &[u8]| memchr::memmem::find(&buffer[..length], text).is_some();
+                has_copied |= has_text(b"COPY (SELECT");
+                if has_copied && has_text(b"COMMIT") {
+                    return disconnection.cancel();
+                }
+                let _ = writer.write_all(&buffer[..length]).await;
+            }
+        };
+        tokio::select! {
+            () = forward_requests => {}
+            _ = tokio::io::copy(&mut reader, &mut client_writer) => {}
+        }
+    };
+    let accept_connections = async {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(forward_connection(client, disconnection.clone()));
+        }
+    };
+    let shadow = tokio::select! {
+        shadow = fixture.start_shadow() => shadow,
+        () = accept_connections => panic!("the proxy's listener has failed"),
+    };
+    assert!(disconnection.is_cancelled());
+    assert_eq!(shadow.query("TABLE notes; TABLE orders").await, "1\n2");
+}

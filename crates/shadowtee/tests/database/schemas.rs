@@ -260,7 +260,7 @@ async fn a_credential_in_the_schema_is_masked_and_the_code_around_it_is_not() {
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the schema's text is stored unmasked")]
 async fn a_literal_in_the_schema_is_masked() {
-    let script = "CREATE TABLE alerts (email text DEFAULT 'Zebediah@example.test')";
+    let script = "CREATE TABLE alerts (recipient text DEFAULT 'Zebediah')";
     let fixture = Fixture::create(script, "").await;
     // The catalog has the constant as a list of byte values, so this reads it back.
     let shadow = fixture.start_shadow().await;
@@ -306,4 +306,18 @@ async fn a_constraint_over_a_cleared_boolean_or_an_interval_does_not_fail_the_sn
         ALTER TABLE prices DROP CONSTRAINT is_short, DROP CONSTRAINT has_kind, DROP CONSTRAINT one_kind,
             DROP CONSTRAINT no_overlap, DROP CONSTRAINT unchecked"#;
     shadow.query(migration).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_email_address_in_the_schema_has_the_token_of_the_rows_unless_it_names_a_role() {
+    let script = r#"CREATE ROLE "robot@project.iam"; SET ROLE app;
+        CREATE TABLE alerts (
+            recipient text DEFAULT 'ann.lee+ops@example.test' CHECK (recipient = 'ann.lee+ops@example.test'),
+            sender text DEFAULT '"robot@project.iam"'::text::regrole);
+        INSERT INTO alerts DEFAULT VALUES"#;
+    let fixture = Fixture::create(script, KEEP_ALL_POLICY).await;
+    let token = fixture.builder.masker.tokenize_text("ann.lee+ops@example.test");
+    let query = "INSERT INTO alerts DEFAULT VALUES RETURNING *";
+    let expected = format!("{token}|\"robot@project.iam\"");
+    assert_eq!(fixture.start_shadow().await.query(query).await, expected);
 }

@@ -18,7 +18,7 @@ use tokio_postgres::{Client, SimpleQueryMessage};
 
 use super::format_begin_statement;
 use crate::error::Result;
-use crate::masking::mask_credentials;
+use crate::masking::LiteralMasker;
 
 /// The statements that are acknowledged without being executed.
 const SKIPPED_PREFIXES: [&str; 3] = ["BEGIN", "SET TRANSACTION ", "LOCK TABLE "];
@@ -52,7 +52,7 @@ impl DumpRelay {
     }
 
     /// Answers the child's queries from the snapshot `snapshot_name`, until it disconnects. `masker`
-    /// replaces the credentials in the answers.
+    /// replaces the credentials and email addresses in the answers.
     pub(super) async fn serve_queries(
         self,
         client: &Client,
@@ -67,6 +67,7 @@ impl DumpRelay {
             let [name, value] = [0, 1].map(|index| row.get::<_, &str>(index));
             write_message(&mut output, b'S', format!("{name}\0{value}\0").as_bytes());
         }
+        let masker = &LiteralMasker::create(client, masker).await?;
         let begin_statement = format_begin_statement(Some(snapshot_name));
         // The child's exit status says why it has disconnected.
         while let Ok(Some(query)) = read_next_query(&mut socket, &mut output).await {
@@ -121,7 +122,7 @@ fn write_message(output: &mut Vec<u8>, tag: u8, body: &[u8]) {
 }
 
 /// Writes the `RowDescription` and each `DataRow` of `messages`, with every column as `text`.
-fn write_rows(output: &mut Vec<u8>, messages: &[SimpleQueryMessage], masker: &Masker) {
+fn write_rows(output: &mut Vec<u8>, messages: &[SimpleQueryMessage], masker: &LiteralMasker) {
     for message in messages {
         let mut body = Vec::new();
         match message {
@@ -140,7 +141,7 @@ fn write_rows(output: &mut Vec<u8>, messages: &[SimpleQueryMessage], masker: &Ma
             SimpleQueryMessage::Row(row) => {
                 body.put_u16(row.len() as u16);
                 for value in (0..row.len()).map(|index| row.get(index)) {
-                    let value = value.map(|text| mask_credentials(masker, text));
+                    let value = value.map(|text| masker.mask_sql(text));
                     body.put_i32(value.as_ref().map_or(-1, |text| text.len() as i32));
                     body.put_slice(value.unwrap_or_default().as_bytes());
                 }

@@ -1,28 +1,66 @@
-//! Masks the credentials in the string literals of SQL.
+//! Masks the credentials and email addresses in the string literals of SQL.
 //!
 //! The detectors see one word at a time. A name before it, as in `password = $1`, is code.
 
+use shadowtee_database::SqlContext;
 use shadowtee_masking::Masker;
+use tokio_postgres::Client;
+
+use crate::error::Result;
 
 /// A shorter word is no API key and no JWT.
 const MIN_CREDENTIAL_LENGTH: usize = 20;
 
-/// Returns `sql` with a token for each long word after a single quote that the detectors recognize.
-pub(crate) fn mask_credentials(masker: &Masker, sql: &str) -> String {
-    let is_separator = |symbol: char| !symbol.is_ascii_alphanumeric() && !"._-".contains(symbol);
-    // A comment or a dollar-quoted string can have a lone quote, so all that follows the first one counts.
-    let (code, rest) = sql.split_at(sql.find('\'').unwrap_or(sql.len()));
-    let mut output = String::from(code);
-    for part in rest.split_inclusive(is_separator) {
+pub(crate) struct LiteralMasker<'a> {
+    masker: &'a Masker,
+    /// The roles that are named like email addresses. A snapshot has them under the same names.
+    role_names: Vec<String>,
+}
+
+impl<'a> LiteralMasker<'a> {
+    /// `client` is a session in production.
+    pub(crate) async fn create(client: &Client, masker: &'a Masker) -> Result<Self> {
+        let query = "SELECT ARRAY(SELECT rolname::text FROM pg_roles WHERE rolname LIKE '%@%')";
+        let row = client.query_one(query, &[]).await.describe_sql("list production's roles")?;
+        Ok(Self { masker, role_names: row.get(0) })
+    }
+
+    /// Returns `sql` with a token for each email address and each long word after a single quote that
+    /// the detectors recognize.
+    pub(crate) fn mask_sql(&self, sql: &str) -> String {
+        // A comment or a dollar-quoted string can have a lone quote, so all that follows the first one counts.
+        let (code, rest) = sql.split_at(sql.find('\'').unwrap_or(sql.len()));
+        let mask_credential = |word: &str| {
+            // A number can be a bound, and a word in lower case a name.
+            let has_capital = word.bytes().any(|byte| byte.is_ascii_uppercase());
+            match word.len() >= MIN_CREDENTIAL_LENGTH && has_capital {
+                true => self.masker.scrub_text(word),
+                false => word.into(),
+            }
+        };
+        let mask_word = |word: &str| match self.is_email_address(word) {
+            true => self.masker.scrub_text(word),
+            false => replace_words(word, "._-", mask_credential),
+        };
+        code.to_owned() + &replace_words(rest, "._-+@", mask_word)
+    }
+
+    /// The operators in `document@@search.query` and `total-@line.amount` form no address.
+    fn is_email_address(&self, word: &str) -> bool {
+        word.split_once('@').is_some_and(|(local_part, domain)| {
+            local_part.ends_with(char::is_alphanumeric) && domain.starts_with(char::is_alphanumeric)
+        }) && !self.role_names.iter().any(|name| name == word)
+    }
+}
+
+/// Applies `replace` to each run of ASCII letters, digits and `punctuation` in `text`.
+fn replace_words(text: &str, punctuation: &str, replace: impl Fn(&str) -> String) -> String {
+    let is_separator =
+        |symbol: char| !symbol.is_ascii_alphanumeric() && !punctuation.contains(symbol);
+    let mut output = String::with_capacity(text.len());
+    for part in text.split_inclusive(is_separator) {
         let (word, separator) = part.split_at(part.trim_end_matches(is_separator).len());
-        // A number can be a bound, and a word in lower case a name.
-        if word.len() >= MIN_CREDENTIAL_LENGTH && word.bytes().any(|byte| byte.is_ascii_uppercase())
-        {
-            output += &masker.scrub_text(word);
-        } else {
-            output += word;
-        }
-        output += separator;
+        output.extend([&replace(word), separator]);
     }
     output
 }

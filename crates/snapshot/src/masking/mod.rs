@@ -5,7 +5,7 @@ mod value;
 
 use shadowtee_masking::Masker;
 
-pub(crate) use self::literals::mask_credentials;
+pub(crate) use self::literals::LiteralMasker;
 pub(crate) use self::value::ValueMasker;
 use crate::schema::{Column, Table};
 

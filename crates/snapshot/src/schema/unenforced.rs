@@ -9,7 +9,7 @@ use tokio_postgres::{Client, Row};
 
 use super::{Column, Table, ValueType};
 use crate::error::Result;
-use crate::masking::mask_credentials;
+use crate::masking::LiteralMasker;
 
 /// A constraint or unique index that a snapshot replaces with a placeholder.
 pub struct UnenforcedConstraint {
@@ -38,12 +38,13 @@ pub async fn list_unenforced_constraints(
     if masked_tables.is_empty() {
         return Ok(Vec::new());
     }
+    let literal_masker = LiteralMasker::create(client, masker).await?;
     let table_oids = Vec::from_iter(masked_tables.keys());
     let rows = client.query(include_str!("unenforced.sql"), &[&table_oids]).await;
     let convert_row = |row: &Row| {
         let masked_columns = masked_tables.get(&row.get("table_oid"))?;
         let columns = list_violating_columns(row, masked_columns);
-        let get_statement = |name| Some(mask_credentials(masker, row.get::<_, Option<_>>(name)?));
+        let get_statement = |name| Some(literal_masker.mask_sql(row.get::<_, Option<_>>(name)?));
         (!columns.is_empty()).then(|| UnenforcedConstraint {
             name: row.get("name"),
             columns,
