@@ -37,11 +37,11 @@ An empty cell means that no test shows what is open.
 | M3, in part | A wrong late row that shares no value with its request has no provable owner. The gate fails, and the request matches. | `verdicts/unlinked_late_row_matches.py` |
 | VERDICT-10, in part | The same for a repeated late write. On a route that writes only in some states, it fails the gate only from 24 requests on. | `verdicts/repeated_late_write_matches.py` |
 | TABLE-9, in part | As M3, for a late Kafka message. |  |
-| REVIEW-12, M9, VALUE-1, in part | Within a random value, the concurrent replay suspects only a byte of a response or call that has never varied. Rows, orders and constants between parts of varying length depend on sampling (M5). |  |
+| REVIEW-12, M9, VALUE-1, in part | Within a random value, the concurrent replay suspects only a byte of a response or call that has never varied. Rows, orders and constants between parts of varying length depend on sampling (M5). | `a_wrong_constant_between_parts_of_varying_length_is_found_without_sampling` |
 | M10, in part | A choice that is fixed for only some requests can be missed, since a field is tested again only after 32 equal values in a row. Requests before a finding stay matches. | `a_choice_that_is_fixed_for_every_other_request_is_found` |
 | VALUE-2, in part | A code from too few values shows only after 22 repeats, or after 24 draws if it is padded with zeros. | `a_code_from_too_few_values_is_found_in_a_short_run` |
 | M13, in part | A run without a control compares no rows, accepts any cookie and any digest of a serial or the time, and finds no mismatch for `idle_timeout` after an untraced gap. | `verdicts/wrong_row_matches_without_control.py`, `without_a_control_a_wrong_row_is_no_match` |
-| RELAY-9, in part | The content coding of a call is not compared, nor that of a response without a control. A capture lacks production's. |  |
+| RELAY-9, in part | The content coding of a call is not compared, nor that of a response without a control. A capture lacks production's. | `a_call_that_only_the_candidate_compresses_is_no_match` |
 | M14, in part | Without a control, nothing tells a revoked token from a forged one, so a removed revocation check matches. | `connectors/removed_revocation_check_matches_without_control.py` |
 | M15, VALUE-4, in part | Not compared: the signature in a call's `authorization` or a key that looks like one, the number of calls that a context-free recording answers, or a stub for a safe method, and calls to either without `baggage`, without a control, or with another number of path segments. A replica in `addresses` accepts writes. | `a_wrong_signature_of_a_call_is_no_match`, `connectors/stub_call_without_context_matches.py`, `a_replica_that_is_listed_in_addresses_refuses_writes` |
 | EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too, or the run has none. | `connectors/late_stream_message_matches_without_control.py` |
