@@ -57,17 +57,34 @@ fn a_generation_expires_with_its_captures() {
 
     fixture.execute(&format!("ALTER TABLE items ADD stock int; {RAISE_PRICES}"));
     fixture.wait_for_generation(2);
-    // On a slow machine, retention can purge a request before its verdict is read.
+    wait_until(|| {
+        fixture.post("probe", &["/total"]);
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        let found = find_paths();
+        (found == [false; 3]).then_some(()).ok_or(format!("{found:?}"))
+    });
+
+    // No request gets a verdict while sandboxes take longer to start than `retention_age`.
+    // `up` restarts the log node, which then reads the new value.
+    let config_path = fixture.cluster.path().join("shadowtee.toml");
+    let config = fs::read_to_string(&config_path).unwrap();
+    fs::write(config_path, config.replace("retention_age = '10s'", "retention_age = '1h'"))
+        .unwrap();
+    find_processes(fixture.get_process_id("up"), "log --name")[0].send_signal(Signal::TERM);
+    wait_until(|| {
+        let path = fixture.cluster.path().join("data/output/log.only.log");
+        let output = fs::read_to_string(path).unwrap();
+        (output.matches("the replica is active").count() > 1).then_some(()).ok_or(output)
+    });
+    // A request is dropped as late if the restart outlasts `closing_lag`.
     wait_until(|| {
         fixture.post("later", &["/total"]);
         std::thread::sleep(std::time::Duration::from_millis(500));
         let verdicts = fixture.list_verdicts("1");
         let has_new_price = verdicts.last().is_some_and(|verdict| verdict == "later match");
-        let is_expired = find_paths() == [false; 3];
-        (has_new_price && is_expired)
-            .then_some(())
-            .ok_or(format!("{verdicts:?} {:?}", find_paths()))
+        has_new_price.then_some(()).ok_or(format!("{verdicts:?}"))
     });
+    assert_eq!(find_paths(), [false; 3]);
     assert_eq!(fixture.list_generations().iter().map(|kept| kept.id.0).collect::<Vec<_>>(), [2]);
 }
 

@@ -1,6 +1,6 @@
 //! Headless Chromium, driven through ChromeDriver.
 
-use std::net::{Ipv4Addr, TcpStream};
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 
 use fantoccini::{Client, ClientBuilder, Locator};
@@ -8,7 +8,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use rustix::process::Signal;
 use serde_json::json;
 use shadowtee_testing::processes::{ChildGuard, list_process_tree};
-use shadowtee_testing::{TIMEOUT, allocate_address, wait_until};
+use shadowtee_testing::{TIMEOUT, wait_until};
 
 pub struct Browser {
     pub client: Client,
@@ -17,7 +17,8 @@ pub struct Browser {
 
 impl Browser {
     pub async fn start() -> Self {
-        let port = allocate_address().port();
+        let port =
+            TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap().local_addr().unwrap().port();
         let mut command = Command::new("chromedriver");
         let driver = ChildGuard(
             command.arg(format!("--port={port}")).stdout(Stdio::null()).spawn().unwrap(),

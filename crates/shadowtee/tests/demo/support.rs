@@ -67,6 +67,16 @@ impl Demo {
     }
 }
 
+#[expect(clippy::print_stderr, reason = "the test harness shows it after a failure")]
+impl Drop for Demo {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            let progress = std::fs::read_to_string(self.directory.path().join("stderr"));
+            eprintln!("--- the demo's stderr\n{}", progress.unwrap_or_default());
+        }
+    }
+}
+
 /// Returns the status and body of a response.
 pub fn fetch(url: &str, arguments: &[&str]) -> (u16, String) {
     let mut command = Command::new("curl");

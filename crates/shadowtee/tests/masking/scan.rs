@@ -50,10 +50,8 @@ fn tells_unlisted_cards_and_credentials_from_their_tokens() {
     workspace.write_file("stdin", body.to_string());
     let result: Value =
         serde_json::from_str(&workspace.run_command(&format!("{SCAN} stdin"), 1)).unwrap();
-    // Under a random key, each of the two cards passes for a token once in 10,000 runs.
     assert!(
-        result["leak_count"].as_u64().unwrap() >= 4
-            && result["leaks"].as_array().unwrap().len() == 4,
+        result["leak_count"] == 5 && result["leaks"].as_array().unwrap().len() == 4,
         "{result}"
     );
     workspace.write_file("masked", workspace.run_command(MASK_JSON, 0));

@@ -141,7 +141,7 @@ pub async fn check_masking(environment: &Environment) -> anyhow::Result<Check> {
     let searched_values = values.iter().map(|value| value.trim_start_matches('+'));
     let searcher = AhoCorasick::builder().ascii_case_insensitive(true).build(searched_values)?;
     let decoded_log = environment.shadow.read_output(&["capture", "export"]).await?;
-    let log_count = searcher.find_iter(&decoded_log).count();
+    let log_count = count_values(&searcher, decoded_log.as_bytes());
     let file_count = count_in_files(&searcher, &environment.shadow.directory.join("data"))?;
     let production_count = count_in_files(&searcher, &environment.production.directory)?;
     Ok(Check {
@@ -174,6 +174,14 @@ async fn mask_values(
     read_output(command.stdin(std::fs::File::open(path)?)).await
 }
 
+/// Omits a match that starts inside a longer number. A timestamp or a token can contain the digits
+/// of a phone by chance.
+fn count_values(searcher: &AhoCorasick, content: &[u8]) -> usize {
+    let is_inside_number =
+        |start: usize| start > 0 && content[start - 1..=start].iter().all(u8::is_ascii_digit);
+    searcher.find_iter(content).filter(|found| !is_inside_number(found.start())).count()
+}
+
 fn count_in_files(searcher: &AhoCorasick, directory: &Path) -> anyhow::Result<usize> {
     let mut match_count = 0;
     for entry in walkdir::WalkDir::new(directory) {
@@ -183,7 +191,7 @@ fn count_in_files(searcher: &AhoCorasick, directory: &Path) -> anyhow::Result<us
         match content {
             // The workers remove their overlays while the search runs.
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
-            content => match_count += searcher.find_iter(&content?).count(),
+            content => match_count += count_values(searcher, &content?),
         }
     }
     Ok(match_count)
@@ -294,6 +302,13 @@ mod tests {
             let verdicts = Verdicts::from([("clean".into(), clean), ("affected".into(), affected)]);
             assert_eq!(check_verdicts("", &requests, &verdicts, &Regression::ALL).passed, expected);
         }
+    }
+
+    #[test]
+    fn masking_check_counts_a_phone_but_not_its_digits_inside_a_timestamp() {
+        let searcher = AhoCorasick::new(["15550001234"]).unwrap();
+        assert_eq!(count_values(&searcher, b"15550001234 +155500012341 to=%2B15550001234"), 3);
+        assert_eq!(count_values(&searcher, b"1799465615550001234"), 0);
     }
 
     #[test]
