@@ -25,9 +25,8 @@ An empty cell means that no test shows what is open.
 | M6 | A tokenized input cannot select its real branch, so a regression there matches. The input is only listed under Untested. | `reports/masked_order_and_prefix.py` |
 | WIRE-3 = AUDIT-12, in part | Only a route's slowest calls are delayed, by three quarters of their latency. A timeout above that matches, as does any for a call below 250 ms, without context or after the response. A body's pauses are not recorded. A removed timeout (RELAY-6) matches without a control or after the response. | `connectors/short_timeout_of_call_without_context_matches.py` |
 | M5 | Only a route's first 256 matches, one more each second and 1% are executed again, and earlier matches are not revised. | `verdicts/unsampled_regression_matches.py` |
-| AUDIT-6 | `execute_in_lane` (`replay/src/partition/lanes.rs`) cancels a verification if a migration refuses a production row or the change log has ended, and the match stands. | `core/lost_lanes_pass_gate.py` |
+| AUDIT-6, in part | Lanes omit a table whose changes the migrated schema refuses, so a regression that needs another writer's rows in that table matches. |  |
 | AUDIT-7 | A cache that another writer's change has outdated is cleared by the lane's restart, and `decide_after_clean_round` (`diff/src/decision.rs`) returns a match. | `core/cache_without_expiry_is_match.py` |
-| AUDIT-14 | Patches belong to one session, so another session's lane lacks the candidate's wrong value in a new column. The gate fails only from 24 requests on. | `core/wrong_new_column_of_other_session_is_match.py` |
 | RECORD-4, in part | Without a change log, a wrong response that needs another session's write is a counted match within `call_window` after the session's own write, because a race with that write's late work looks the same. | `verdicts/own_write_excuses_wrong_response.py` |
 | WORKLOAD-3 | A write that was over budget sets `has_unpatched_rows`. `weigh_session_result` (`replay/src/partition/precedence.rs`) then prefers the session replay, so a lane's mismatch becomes a match or inconclusive. | `verdicts/skipped_write_demotes_mismatch.py` |
 | M7 | A candidate that fails at random, or only in a process that has served many requests, is no mismatch. The sign test needs 24 cases, and a control. | `verdicts/warm_process_regression_passes_gate.py` |
@@ -85,7 +84,7 @@ An empty cell means that no test shows what is open.
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| AUDIT-5 | A lane has the default in a new column of another session's row, and its mismatch stands. | `core/new_column_of_other_session_is_mismatch.py` |
+| AUDIT-5, in part | A lane's mismatch on another session's new column stands until the partition has executed one write of that column, or if the row is not among the last 16,384 of its kind. |  |
 | B2, in part | A lane lacks rows that only the candidate inserted or deleted. Its mismatch stands if the concurrent replay did not reproduce production. | `verdicts/lane_lacks_candidate_row_after_staff_write.py` |
 | AUDIT-10, in part | `reorder_window` lets a request overlap an earlier write, and only the slower side sees the row. The sign test exempts only a read that shares a rare value with that write. |  |
 | REVIEW-14, in part | A duration that changes by less than the rest of the request takes, and by more than it varies, needs a `generated` rule. | `a_duration_may_change_by_less_than_the_rest_of_the_request_takes` |

@@ -1,9 +1,12 @@
-# Matches stay unverified after the change log has ended (AUDIT-6)
+# Matches stayed unverified without lanes (AUDIT-6)
 
 - **Found by:** an independent tester (a model).
 - **How it showed:** After production added a partition, or a migration refused one of its rows, 40 regressions that
   need another writer's rows matched.
-- **Cause:** No lane has those states, so the run continues like one without a change log, and does not say so.
-- **Fix:** None. Making those matches inconclusive would not find the regression. It needs lanes that continue across
-  such changes.
-- **Test:** the expected failure `tests/cases/core/lost_lanes_pass_gate.py`
+- **Cause:** No lane had those states, so the run continued like one without a change log, and did not say so.
+- **Fix:** If a migrated candidate refuses production's changes, the lane applies them table by table. New lanes omit the
+  refused tables on both sides, and treat them like a store without a change log. The 40 requests are then mismatches.
+  After the change log's end, a match that a lane should check is `state`, as it is while the log stands still.
+- **Cost:** One start of each lane for each omitted table. A regression that needs another writer's rows in an omitted table
+  still matches. Sampled matches are inconclusive from a change of production's schema until the next generation.
+- **Test:** `tests/cases/core/lost_lanes_pass_gate.py`, also with `--partition`

@@ -260,6 +260,50 @@ impl Reexecution {
             if fields.iter().all(|(_, field)| shown_fields.contains(field)))
     }
 
+    /// Whether it blames a field that the concurrent replay has not shown, or clears one that it has.
+    pub fn contradicts_screening(&self, comparator: &Comparator) -> bool {
+        let shown_fields = &self.limits.shown_fields;
+        match &self.decision {
+            Decision::Mismatch(_, fields) => {
+                !fields.iter().any(|(_, field)| shown_fields.contains(field))
+                    && !self.is_accepted(comparator)
+            }
+            Decision::Match(_) => !shown_fields.is_empty(),
+            _ => false,
+        }
+    }
+
+    /// Whether the candidate has other values in `round` than in the deciding one: in all fields in
+    /// which it is blamed, or else in one that the concurrent replay has shown.
+    pub fn is_changed_in(&self, comparator: &Comparator, round: &Round) -> bool {
+        let timestamp = round.production.capture.header.timestamp;
+        let scope = Scope::new(&comparator.settings, &self.route, timestamp);
+        let results = [&self.results[self.get_deciding_index()], &round.assess(&scope)];
+        let is_changed = |field: &String| {
+            let [old_values, new_values] = results.map(|result| {
+                result.candidate.iter().filter(|it| it.field == *field).map(|it| &it.actual)
+            });
+            old_values.ne(new_values)
+        };
+        let blamed = (results[0].candidate.iter())
+            .filter(|found| self.is_blamed(found) && scope.find_acceptance(found).is_none());
+        let blamed_fields = std::collections::BTreeSet::from_iter(blamed.map(|found| &found.field));
+        match blamed_fields.is_empty() {
+            true => self.limits.shown_fields.iter().any(is_changed),
+            false => blamed_fields.into_iter().all(is_changed),
+        }
+    }
+
+    /// Records that the candidate has read a value that its state lacks. The rounds then neither blame
+    /// it nor clear a difference.
+    pub fn record_unequal_state(&mut self, comparator: &Comparator) {
+        self.add_caveats(vec![Caveat::Unequal(InconclusiveReason::State)]);
+        self.update_decision(comparator);
+        if !matches!(self.decision, Decision::Unreproduced(_)) {
+            self.withhold_verdict(InconclusiveReason::State);
+        }
+    }
+
     fn is_blamed(&self, deviation: &Deviation) -> bool {
         let Decision::Mismatch(_, fields) = &self.decision else { return false };
         fields.iter().any(|found| found.0 == deviation.channel && found.1 == deviation.field)

@@ -9,6 +9,7 @@ use shadowtee_verdict::Side;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::background::{BackgroundJobs, hash_value};
+use crate::exclusive::{AddedColumns, OmittedTables};
 use crate::intake::RecordedRequest;
 use crate::slow_calls::TestedLatencies;
 
@@ -241,6 +242,8 @@ impl RouteHistory {
 pub(crate) struct Routes {
     histories: HashMap<RouteKey, RouteHistory>,
     pub background_jobs: BackgroundJobs,
+    pub added_columns: AddedColumns,
+    pub omitted_tables: OmittedTables,
     /// Looking for a background job, because a sandbox had an effect between two requests.
     pub background_probes: Backoff,
     /// Whether an effect of an unknown request had a value that only equal inputs can check.

@@ -63,6 +63,16 @@ impl StatementError {
     pub fn is_lock_timeout(&self) -> bool {
         matches!(self, Self::Sql(error) if error.code() == Some(&SqlState::LOCK_NOT_AVAILABLE))
     }
+
+    /// Whether a type, a constraint, a trigger or a missing object refuses the change.
+    pub fn is_schema_conflict(&self) -> bool {
+        match self {
+            Self::Sql(error) => error.code().is_some_and(|state| {
+                ["22", "23", "42", "P0"].iter().any(|class| state.code().starts_with(class))
+            }),
+            error => matches!(error, Self::Incompatible(_)),
+        }
+    }
 }
 
 /// Writes rows to a shadow database. Its change stream omits them.

@@ -221,10 +221,21 @@ impl Executor {
     }
 
     /// Gives the candidate's rows the values that it wrote earlier in the session, until the next undo.
-    pub async fn apply_patches(&mut self, patches: &[&RowPatch]) -> Result<(), ReplayError> {
+    /// They replace the `substitutes`.
+    pub async fn apply_patches(
+        &mut self,
+        substitutes: &[RowPatch],
+        patches: &[&RowPatch],
+    ) -> Result<(), ReplayError> {
         let instance = &self.sides[0].instance;
         let database = instance.stores.find_followed_database();
-        let Some(database) = database.filter(|_| !patches.is_empty()) else { return Ok(()) };
+        let Some(database) = database.filter(|_| substitutes.len() + patches.len() > 0) else {
+            return Ok(());
+        };
+        for substitute in substitutes {
+            // A constraint may refuse another row's value.
+            _ = database.apply_patch(substitute).await;
+        }
         for patch in patches {
             database.apply_patch(patch).await.map_err(|error| instance.to_error(&error))?;
         }

@@ -2,6 +2,7 @@
 //!
 //! A lane's two overlays follow the change log, forward and back. After each round they are undone.
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -13,17 +14,20 @@ use shadowtee_diff::{
     Caveat, Measuring, OTHER_STATUS_DISTANCE, Reexecution, Repetition, Round, RoundLimits,
     RowPatch, SessionIdentifiers, is_safe_method,
 };
-use shadowtee_verdict::{InconclusiveReason, VerdictKind};
+use shadowtee_verdict::{InconclusiveReason, Side, VerdictKind};
 
 use super::Subject;
+use super::added_columns::{IncompleteRow, MAX_INCOMPLETE_ROW_COUNT};
 use super::change_window::{ChangeWindow, State};
 use super::executor::{Execution, Executor, RoundOptions, SuspendedWrites, UndoableSide};
+use super::omitted_tables::OmittedTables;
 use super::state_search::{Attempt, RowEvidence, StateRange, StateSearch};
 use crate::ReplayError;
 use crate::context::RunContext;
 use crate::instance::store::{MAX_WRITE_ATTEMPT_COUNT, PostgresqlStore, Store, StoreError};
 use crate::patches::Patches;
 use crate::routes::add_wait_margin;
+use crate::values::Words;
 
 const MAX_ROUND_COUNT: usize = 64;
 /// A change log that has not advanced for this long is not waited for.
@@ -50,7 +54,8 @@ pub(crate) struct LaneResult {
     pub patches: Option<Vec<RowPatch>>,
     /// When production began to commit its rows, or else the time of its state.
     pub committed_at: Timestamp,
-    /// Whether it may have used a store without a change log, which a lane has as the snapshot has it.
+    /// Whether it may have used a store without a change log or an omitted table, which a lane has as
+    /// the snapshot has it.
     pub has_unlogged_access: bool,
 }
 
@@ -70,9 +75,11 @@ pub(crate) struct Lane {
     executor: Executor,
     reader: ChangeLogReader,
     window: ChangeWindow,
+    /// Those that were known when it started.
+    omitted_tables: OmittedTables,
     /// When `window` last grew, or was long enough.
     advanced_at: Instant,
-    /// Whether the last request had no state only because the change log, which has not ended, was behind.
+    /// Whether the last request had no state only because the change log was behind or had ended.
     is_stalled: bool,
     /// Whether it has sent a request since it last applied production's changes.
     has_sent_request: bool,
@@ -85,6 +92,10 @@ pub(crate) struct Lane {
     has_stale_memory: bool,
     /// What the subject's `earlier_writes` left in the stores that have no change log.
     session_writes: Option<SuspendedWrites>,
+    /// Those that precede `window`, newest first.
+    incomplete_rows: VecDeque<IncompleteRow>,
+    /// Values for such rows in the next round.
+    substitutes: Vec<RowPatch>,
 }
 
 impl Lane {
@@ -101,6 +112,7 @@ impl Lane {
             reader: reader.map_err(|error| executor.sides[0].instance.to_error(&error))?,
             executor,
             window: ChangeWindow::new(generation.timestamp),
+            omitted_tables: context.routes.borrow().omitted_tables.clone(),
             advanced_at: Instant::now(),
             is_stalled: false,
             has_sent_request: false,
@@ -109,6 +121,8 @@ impl Lane {
             next_stale_search_at: Instant::now(),
             has_stale_memory: false,
             session_writes: None,
+            incomplete_rows: VecDeque::new(),
+            substitutes: Vec::new(),
         })
     }
 
@@ -123,6 +137,11 @@ impl Lane {
     /// After an error, whether a request may have caused it.
     pub fn has_sent_request(&self) -> bool {
         self.has_sent_request
+    }
+
+    /// Whether a new lane would omit a table that this one applies.
+    pub fn is_outdated(&self) -> bool {
+        self.omitted_tables != self.context.routes.borrow().omitted_tables
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -173,8 +192,8 @@ impl Lane {
                     continue;
                 }
             }
-            let (state, is_exact) = (chosen.state, chosen.is_exact);
-            let reexecution = self.repeat_rounds(subject, patches, chosen, measuring).await?;
+            let (state, time, is_exact) = (chosen.state, chosen.time, chosen.is_exact);
+            let mut reexecution = self.repeat_rounds(subject, patches, chosen, measuring).await?;
             // The rounds may have had the effects of a background job that has just been found.
             if self.get_job_version() != job_version {
                 continue;
@@ -189,6 +208,7 @@ impl Lane {
                 measuring = Measuring::Never;
                 continue;
             }
+            self.test_added_columns(subject, patches, (state, time), &mut reexecution).await?;
             let round = reexecution.get_deciding_round();
             let (rows, keys) = self.find_own_transactions(subject, round, state);
             let committed_at = match rows {
@@ -196,9 +216,12 @@ impl Lane {
                 _ => self.window.get_timestamp(state),
             };
             let patches = self.context.comparator.list_row_patches(round, &keys);
-            let has_unlogged_access = self.executor.take_unlogged_access();
-            self.context.routes.borrow_mut().get_mut(subject.route).awaited_commit_count +=
-                u32::from(commit_wait.is_some());
+            let has_unlogged_access =
+                self.executor.take_unlogged_access() || !self.omitted_tables.is_empty();
+            let mut routes = self.context.routes.borrow_mut();
+            routes.get_mut(subject.route).awaited_commit_count += u32::from(commit_wait.is_some());
+            let control_rows = round.get_reference().1.list_rows();
+            routes.added_columns.add_samples(control_rows, patches.as_deref().unwrap_or_default());
             return Ok(Some(LaneResult {
                 reexecution,
                 patches,
@@ -206,6 +229,55 @@ impl Lane {
                 has_unlogged_access,
             }));
         }
+    }
+
+    /// Keeps `reexecution` from deciding if the candidate's result depends on a value that the lane lacks.
+    async fn test_added_columns(
+        &mut self,
+        subject: &Subject,
+        patches: &Patches,
+        inputs: (State, Timestamp),
+        reexecution: &mut Reexecution,
+    ) -> Result<(), ReplayError> {
+        let context = self.context.clone();
+        if context.routes.borrow().added_columns.is_empty()
+            || !reexecution.contradicts_screening(&context.comparator)
+        {
+            return Ok(());
+        }
+        let mut values = subject.request_values.clone();
+        values.add_response(
+            subject.production.capture.exchange.outcome.response(),
+            Words::Identifiers,
+        );
+        let recent_rows = self.list_incomplete_rows(inputs.0);
+        let rows = recent_rows.iter().chain(&self.incomplete_rows);
+        let sets = context.routes.borrow().added_columns.list_substitutes(rows, &values);
+        let mut is_changed_by = async |substitutes| {
+            (self.substitutes, self.input_id) = (substitutes, self.input_id + 1);
+            let execution =
+                self.execute_round(subject, patches, inputs, Repetition::default()).await?;
+            let is_changed =
+                |it: Execution| reexecution.is_changed_in(&context.comparator, &it.round);
+            Ok::<_, ReplayError>(execution.is_some_and(is_changed))
+        };
+        for substitutes in sets.into_iter().filter(|set| !set.is_empty()) {
+            // A random value changes without any substitute.
+            if is_changed_by(substitutes).await? && !is_changed_by(Vec::new()).await? {
+                reexecution.record_unequal_state(&context.comparator);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns those of `window` that precede `state`, newest first.
+    fn list_incomplete_rows(&self, state: State) -> Vec<IncompleteRow> {
+        let added_columns = &self.context.routes.borrow().added_columns;
+        let transactions = self.window.list_transactions(self.window.first_state()..state).rev();
+        let changes = transactions.flat_map(|(_, transaction)| &transaction.changes);
+        let rows = changes.filter_map(|change| added_columns.describe_row(&change.row));
+        rows.take(MAX_INCOMPLETE_ROW_COUNT).collect()
     }
 
     /// Returns how long to wait for the commits that production made after its response, and that share
@@ -292,6 +364,10 @@ impl Lane {
             if self.states[0] < oldest {
                 self.move_to_state(oldest).await?;
             }
+            for row in self.list_incomplete_rows(oldest).into_iter().rev() {
+                self.incomplete_rows.push_front(row);
+            }
+            self.incomplete_rows.truncate(MAX_INCOMPLETE_ROW_COUNT);
             self.window.remove_before(oldest);
             if !self.window.needs_batch(end + self.context.run.spec.replay.call_window) {
                 self.advanced_at = Instant::now();
@@ -305,7 +381,10 @@ impl Lane {
                 true => self.context.run.spec.replay.max_lag,
                 false => STALL_TIMEOUT,
             };
-            batch.into_iter().for_each(|batch| self.window.add_batch(batch));
+            if let Ok(mut batch) = batch {
+                self.omitted_tables.remove_changes(&mut batch.transactions);
+                self.window.add_batch(batch);
+            }
             if has_transactions || self.window.complete_through() > complete_through {
                 self.advanced_at = Instant::now();
             } else if self.advanced_at.elapsed() < timeout {
@@ -316,6 +395,7 @@ impl Lane {
                 return Ok(range);
             }
         }
+        self.is_stalled = self.window.has_ended_before(end);
         Ok(self.find_states(subject))
     }
 
@@ -329,7 +409,7 @@ impl Lane {
     async fn move_to_state(&mut self, target: State) -> Result<(), ReplayError> {
         let has_jobs = !self.context.routes.borrow().background_jobs.is_empty();
         self.has_sent_request = false;
-        let window = &self.window;
+        let (context, window) = (&*self.context, &self.window);
         let moves =
             self.executor.sides.iter_mut().zip(&mut self.states).map(async |(side, state)| {
                 let origin = *state;
@@ -339,17 +419,17 @@ impl Lane {
                 }
                 for _ in 0..MAX_WRITE_ATTEMPT_COUNT {
                     side.undo_writes().await?;
-                    apply_transition(side, window, state, target).await?;
+                    apply_transition(context, side, window, state, target).await?;
                     let can_repeat =
                         has_jobs && origin != target && window.can_return(origin, target);
                     if !can_repeat || !side.has_stray_writes().await? {
                         return Ok(());
                     }
                     // Undoing a write that preceded production's would also undo production's.
-                    apply_transition(side, window, state, origin).await?;
+                    apply_transition(context, side, window, state, origin).await?;
                 }
                 side.undo_writes().await?;
-                apply_transition(side, window, state, target).await
+                apply_transition(context, side, window, state, target).await
             });
         try_join_all(moves).await.map(drop)
     }
@@ -380,9 +460,8 @@ impl Lane {
             self.executor.resume_writes(writes).await?;
             self.session_writes = Some(self.executor.save_unlogged_writes());
         }
-        self.executor
-            .apply_patches(&patches.list_through(self.window.get_timestamp(state)))
-            .await?;
+        let patches = patches.list_through(self.window.get_timestamp(state));
+        self.executor.apply_patches(&std::mem::take(&mut self.substitutes), &patches).await?;
         let min_wait = match repetition.needs_full_wait {
             true => self.context.run.spec.replay.call_window,
             false => Duration::ZERO,
@@ -542,6 +621,7 @@ impl Lane {
             logged_tables
                 .iter()
                 .any(|(schema, name)| (schema, name) == (&row.table.schema, &row.table.name))
+                && !self.omitted_tables.contains(&row.table)
         };
         let last_state = self
             .window
@@ -702,6 +782,7 @@ async fn apply_step(
 
 /// Applies production's transactions to `side`, or reverses them, until its `state` is `target`.
 async fn apply_transition(
+    context: &RunContext,
     side: &mut UndoableSide,
     window: &ChangeWindow,
     state: &mut State,
@@ -714,6 +795,15 @@ async fn apply_transition(
         match apply_step(database, window, *state, target).await {
             Ok(next) => (*state, failure_count) = (next, 0),
             Err(error) if failure_count == MAX_COMBINED_ATTEMPT_COUNT + MAX_WRITE_ATTEMPT_COUNT => {
+                if side.instance.side == Side::Candidate
+                    && !context.run.spec.candidate.config.migration_command.is_empty()
+                    && *state < target
+                {
+                    let transactions =
+                        window.plan_transition(*state, target.min(*state + MAX_STEP_COUNT));
+                    let tables = OmittedTables::find_refused(database, &transactions).await;
+                    context.routes.borrow_mut().omitted_tables.add_tables(tables);
+                }
                 return Err(side
                     .instance
                     .to_error(&format_args!("cannot apply production's changes: {error}")));

@@ -4,16 +4,20 @@
 //! follows production's changes, or from a `session_replay`, which executes the session's earlier
 //! requests.
 
+mod added_columns;
 mod change_window;
 mod executor;
 mod lane;
+mod omitted_tables;
 mod session_job;
 mod session_replay;
 mod state_search;
 mod subject;
 
+pub(crate) use self::added_columns::AddedColumns;
 pub(crate) use self::executor::lacks_response;
 pub(crate) use self::lane::{Lane, LaneResult};
+pub(crate) use self::omitted_tables::OmittedTables;
 pub(crate) use self::session_job::{SessionJob, SessionTarget};
 pub(crate) use self::session_replay::SessionReplayer;
 pub(crate) use self::subject::Subject;

@@ -30,7 +30,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(60);
 struct LaneFailures {
     count: u32,
     failed_at: Instant,
-    /// Whether the last lane did not start. Otherwise production's changes may not fit a side's schema.
+    /// Whether the last lane did not start. Otherwise it could not apply production's changes.
     is_startup_failure: bool,
 }
 
@@ -134,7 +134,7 @@ impl Partition {
             let patches = screened.session.patches.borrow().clone();
             let execution = async {
                 // A lane cannot go back to an older generation, but its window may still reach that far.
-                lane.take_if(|lane| lane.generation.1 < generation.timestamp);
+                lane.take_if(|lane| lane.generation.1 < generation.timestamp || lane.is_outdated());
                 let lane = match lane {
                     Some(lane) => lane,
                     None => {
@@ -154,6 +154,7 @@ impl Partition {
                     context.scrub_text(&found.reexecution.to_string())
                 );
             }
+            let is_outdated = lane.as_ref().is_some_and(Lane::is_outdated);
             // A lane cannot reproduce a request whose masked token is looked up by its hash, for example.
             let was_useful = match &execution {
                 Ok(Some(LaneResult { reexecution, .. })) => {
@@ -163,7 +164,7 @@ impl Partition {
                     (!has_failed).then_some(is_reproduced)
                 }
                 Ok(None) => None,
-                Err(_) => Some(false),
+                Err(_) => (!is_outdated).then_some(false),
             };
             if let Some(was_useful) = was_useful {
                 context.routes.borrow_mut().get_mut(screened.route).record_lane_attempt(was_useful);
@@ -181,6 +182,11 @@ impl Partition {
                 Ok(found) => {
                     result = found;
                     failures.remove(&generation.id);
+                }
+                Err(error) if error.is_sandbox_failure() && is_outdated => {
+                    *lane = None;
+                    self.lanes.push(suspect);
+                    return Ok(());
                 }
                 Err(error) if error.is_sandbox_failure() => {
                     tracing::warn!("a lane failed: {}", format_error_chain(&error));
@@ -223,6 +229,7 @@ impl Partition {
                 let session = &screened.session;
                 // Where the concurrent replay lacked production's state, so would a session replay.
                 suspect.lacks_own_rows = session.has_unpatched_rows.get()
+                    || !screened.is_first && !context.routes.borrow().omitted_tables.is_empty()
                     || session.has_rejected_rows.get() && screened.screening.is_reproduced();
                 if let Some(time) = suspect.provisional_commit.take() {
                     session.patches.borrow_mut().remove_commit(time);
@@ -267,7 +274,8 @@ impl Partition {
                 let is_stalled = is_allowed && lane.as_ref().is_some_and(Lane::is_stalled);
                 let reason = match blocking_failure {
                     Some(true) => Some(InconclusiveReason::SandboxFailed),
-                    _ => is_stalled.then_some(InconclusiveReason::State),
+                    Some(false) => Some(InconclusiveReason::State),
+                    None => is_stalled.then_some(InconclusiveReason::State),
                 };
                 if need == Need::Verification && reason.is_some() {
                     self.settle_screened(*suspect, reason);
