@@ -26,12 +26,14 @@ An empty cell means that no test shows what is open.
 | WIRE-3 = AUDIT-12, in part | Only a route's slowest calls are delayed, by three quarters of their latency. A timeout above that matches, as does any for a call below 250 ms, without context or after the response. A body's pauses are not recorded. A removed timeout (RELAY-6) matches without a control or after the response. | `connectors/short_timeout_of_call_without_context_matches.py` |
 | M5 | Only a route's first 256 matches, one more each second and 1% are executed again, and earlier matches are not revised. | `verdicts/unsampled_regression_matches.py` |
 | AUDIT-6, in part | Lanes omit a table whose changes the migrated schema refuses, so a regression that needs another writer's rows in that table matches. |  |
-| AUDIT-7 | A cache that another writer's change has outdated is cleared by the lane's restart, and `decide_after_clean_round` (`diff/src/decision.rs`) returns a match. | `core/cache_without_expiry_is_match.py` |
+| AUDIT-7, in part | A cache that another writer's change has outdated is cleared by the lane's restart. Unless a call shows it, `decide_after_clean_round` (`diff/src/decision.rs`) returns a match. |  |
+| LEDGER-1, in part | A race is not counted in a transaction that refers to a key generated in the sandbox, since the lane has production's key. |  |
+| LEDGER-7, in part | As WORKLOAD-3, after an accepted difference in rows that is no insert or changed column. |  |
 | RECORD-4, in part | Without a change log, a wrong response that needs another session's write is a counted match within `call_window` after the session's own write, because a race with that write's late work looks the same. | `verdicts/own_write_excuses_wrong_response.py` |
 | WORKLOAD-3 | A write that was over budget sets `has_unpatched_rows`. `weigh_session_result` (`replay/src/partition/precedence.rs`) then prefers the session replay, so a lane's mismatch becomes a match or inconclusive. | `verdicts/skipped_write_demotes_mismatch.py` |
 | M7 | A candidate that fails at random, or only in a process that has served many requests, is no mismatch. The sign test needs 24 cases, and a control. | `verdicts/warm_process_regression_passes_gate.py` |
 | M8, in part | The sign test counts a row once, so lost updates of fewer than 24 rows pass. | `verdicts/lost_update_of_one_row_passes_gate.py` |
-| AUDIT-3 | A job with a period above the probe's 1.5 s is not known as background, and any contender that writes to its table explains its wrong write. | `core/wrong_scheduled_job_passes_gate.py` |
+| AUDIT-3, in part | A job with a period above the probe's 1.5 s is not known as background. A contender that inserts into its table, or that is not compared, explains its wrong write. |  |
 | M11, in part | A wrong write or call that looks like a background job's belongs to no request (`replay/src/background.rs`). A waiver for that job hides it. | `verdicts/write_like_background_job_matches.py` |
 | M3, in part | A wrong late row that shares no value with its request has no provable owner. The gate fails, and the request matches. | `verdicts/unlinked_late_row_matches.py` |
 | VERDICT-10, in part | The same for a repeated late write. On a route that writes only in some states, it fails the gate only from 24 requests on. | `verdicts/repeated_late_write_matches.py` |
@@ -85,7 +87,7 @@ An empty cell means that no test shows what is open.
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | AUDIT-5, in part | A lane's mismatch on another session's new column stands until the partition has executed one write of that column, or if the row is not among the last 16,384 of its kind. |  |
-| B2, in part | A lane lacks rows that only the candidate inserted or deleted. Its mismatch stands if the concurrent replay did not reproduce production. | `verdicts/lane_lacks_candidate_row_after_staff_write.py` |
+| B2, in part | A lane lacks an update or delete that only the candidate made, and other sessions' inserts of that kind. Its mismatch stands if the concurrent replay did not reproduce production. |  |
 | AUDIT-10, in part | `reorder_window` lets a request overlap an earlier write, and only the slower side sees the row. The sign test exempts only a read that shares a rare value with that write. |  |
 | REVIEW-14, in part | A duration that changes by less than the rest of the request takes, and by more than it varies, needs a `generated` rule. | `a_duration_may_change_by_less_than_the_rest_of_the_request_takes` |
 | GROUP-1, in part | By the code, a backend that uses both `NOTIFY` and `pg_notify` on one channel has a call reported twice if it commits during a read. |  |
@@ -185,7 +187,7 @@ Testers (models) saw these once or read them from the code. None has a script, a
 
 - Since 4cdb7d9, one stall of a route with 24 timeouts may fail production's own version, and the session's next requests can use up
   a route's two waits for a late commit.
-- An unrelated crash of the control, or an unrelated `production_failed` request, may hide the candidate's crash.
+- An unrelated crash of the control may hide the candidate's crash.
 
 **Slow replays:** in the short accuracy test, one request whose control never reproduced production got at least 18 passes of its
 session, 10 s each, after all others had finished. Three runs of that test took 5, 8 and 15 minutes on a shared machine.

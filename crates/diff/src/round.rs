@@ -3,7 +3,7 @@
 use shadowtee_capture::{RowChange, RowOperation};
 use shadowtee_verdict::{Channel, Side};
 
-use crate::channel::RowPatch;
+use crate::channel::RowPatches;
 use crate::comparator::Comparator;
 use crate::deviation::Deviation;
 use crate::identifier::{KeyMap, SessionState, learn_identifiers, mark_coincidences};
@@ -361,14 +361,10 @@ impl Comparator {
         })
     }
 
-    /// Returns what the candidate wrote differently in `round`, or `None` if updates cannot express
+    /// Returns what the candidate wrote differently in `round`, or `None` if patches cannot express
     /// that. `keys` are those of [`RowAgreement::keys`].
-    pub fn list_row_patches(
-        &self,
-        round: &Round,
-        keys: &[(String, String)],
-    ) -> Option<Vec<RowPatch>> {
-        let Some(control) = &round.control else { return Some(Vec::new()) };
+    pub fn list_row_patches(&self, round: &Round, keys: &[(String, String)]) -> Option<RowPatches> {
+        let Some(control) = &round.control else { return Some(RowPatches::default()) };
         let to_production = |value: &str| {
             keys.iter().find(|keys| keys.1 == value).map_or(value, |keys| &keys.0).to_owned()
         };

@@ -1,7 +1,7 @@
 //! The kinds of effect that a service has been seen to have without any request, as a poller has.
 
 use foldhash::HashSet;
-use shadowtee_capture::{Request, RowOperation};
+use shadowtee_capture::{Request, RowChange, RowOperation};
 use shadowtee_diff::Effect;
 
 const MAX_SHAPE_COUNT: usize = 1024;
@@ -64,6 +64,10 @@ impl BackgroundJobs {
 
     pub fn has_call(&self, call: &Request) -> bool {
         !self.is_empty() && self.0.contains(&hash_call(call))
+    }
+
+    pub fn has_rows(&self, rows: &[RowChange]) -> bool {
+        !self.is_empty() && self.has_effect(&Effect::Transaction(rows.into()))
     }
 
     /// Whether a background job does everything that `effect` does.

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use shadowtee_capture::Timestamp;
-use shadowtee_diff::{RowPatch, format_table_name};
+use shadowtee_capture::{RowChange, Timestamp};
+use shadowtee_database::SequenceValues;
+use shadowtee_diff::{RowPatch, RowPatches, format_table_name};
 
 /// A session with more current patches is replayed from its start instead.
 const MAX_PATCH_COUNT: usize = 256;
@@ -12,7 +13,12 @@ const REPLACED_PATCH_RETENTION: Duration = Duration::from_secs(60);
 
 /// Each with the time of production's corresponding commit, in that order.
 #[derive(Clone, Default)]
-pub(crate) struct Patches(Vec<(Timestamp, RowPatch)>);
+pub(crate) struct Patches {
+    columns: Vec<(Timestamp, RowPatch)>,
+    inserts: Vec<(Timestamp, RowChange)>,
+    /// Positions after which no sequence repeats a key of `inserts`.
+    pub sequences: SequenceValues,
+}
 
 fn is_same_value(left: &RowPatch, right: &RowPatch) -> bool {
     (&left.key, &left.table) == (&right.key, &right.table)
@@ -20,36 +26,53 @@ fn is_same_value(left: &RowPatch, right: &RowPatch) -> bool {
 
 impl Patches {
     /// Returns false if there was no room for all of `patches`.
-    pub fn extend(&mut self, patches: Vec<RowPatch>, committed_at: Timestamp) -> bool {
-        for patch in patches {
-            if !patch.is_default || self.0.iter().any(|known| is_same_value(&known.1, &patch)) {
-                let index = self.0.partition_point(|known| known.0 <= committed_at);
-                self.0.insert(index, (committed_at, patch));
+    pub fn extend(&mut self, patches: RowPatches, committed_at: Timestamp) -> bool {
+        let has_room = self.inserts.len() + patches.inserts.len() <= MAX_PATCH_COUNT;
+        if has_room {
+            self.inserts.extend(patches.inserts.into_iter().map(|row| (committed_at, row)));
+        }
+        for patch in patches.columns {
+            if !patch.is_default || self.columns.iter().any(|known| is_same_value(&known.1, &patch))
+            {
+                let index = self.columns.partition_point(|known| known.0 <= committed_at);
+                self.columns.insert(index, (committed_at, patch));
             }
         }
         let mut index = 0;
-        while let Some(((_, patch), later)) = self.0[index..].split_first() {
+        while let Some(((_, patch), later)) = self.columns[index..].split_first() {
             let is_expired =
                 later.iter().find(|next| is_same_value(&next.1, patch)).is_some_and(|next| {
                     next.0 + REPLACED_PATCH_RETENTION < committed_at
-                        || self.0.len() > MAX_PATCH_COUNT
+                        || self.columns.len() > MAX_PATCH_COUNT
                 });
             match is_expired {
-                true => drop(self.0.remove(index)),
+                true => drop(self.columns.remove(index)),
                 false => index += 1,
             }
         }
-        self.0.drain(..self.0.len().saturating_sub(MAX_PATCH_COUNT)).count() == 0
+        self.columns.drain(..self.columns.len().saturating_sub(MAX_PATCH_COUNT)).count() == 0
+            && has_room
     }
 
     pub fn remove_commit(&mut self, committed_at: Timestamp) {
-        self.0.retain(|entry| entry.0 != committed_at);
+        self.columns.retain(|entry| entry.0 != committed_at);
+        self.inserts.retain(|entry| entry.0 != committed_at);
+    }
+
+    /// Call it when the candidate may have changed or deleted one of those rows.
+    pub fn remove_inserts(&mut self) {
+        self.inserts.clear();
+    }
+
+    /// Returns the rows that only the candidate had inserted by `time`.
+    pub fn list_inserts_through(&self, time: Timestamp) -> Vec<RowChange> {
+        self.inserts.iter().filter(|entry| entry.0 <= time).map(|entry| entry.1.clone()).collect()
     }
 
     /// Returns the last patch of each value that production had committed by `time`.
     pub fn list_through(&self, time: Timestamp) -> Vec<&RowPatch> {
         let mut patches = Vec::<&RowPatch>::new();
-        for (_, patch) in self.0.iter().take_while(|entry| entry.0 <= time) {
+        for (_, patch) in self.columns.iter().take_while(|entry| entry.0 <= time) {
             patches.retain(|known| !is_same_value(known, patch));
             patches.push(patch);
         }
@@ -58,8 +81,10 @@ impl Patches {
 
     /// Iterates over the table of each patch that a later write can outdate.
     pub fn list_tables(&self) -> impl Iterator<Item = String> {
-        let patches = self.0.iter().filter(|(_, patch)| !patch.is_default);
-        patches.map(|(_, patch)| format_table_name(&patch.table).into())
+        let patches = self.columns.iter().filter(|(_, patch)| !patch.is_default);
+        let tables = patches.map(|(_, patch)| &patch.table);
+        let tables = tables.chain(self.inserts.iter().map(|(_, row)| &row.table));
+        tables.map(|table| format_table_name(table).into())
     }
 }
 
@@ -81,7 +106,12 @@ mod tests {
                 candidate,
                 is_default,
             };
-            assert!(patches.extend(vec![patch], Timestamp(time)));
+            assert!(
+                patches.extend(
+                    RowPatches { columns: vec![patch], inserts: Vec::new() },
+                    Timestamp(time)
+                )
+            );
         }
         let list_values = |time| {
             let values =

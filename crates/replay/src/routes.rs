@@ -124,8 +124,9 @@ pub(crate) struct RouteHistory {
     pub has_effect_mismatch: bool,
     /// Whether one of its executions may have used a named store.
     pub has_unlogged_access: bool,
-    /// Waiting longer than `settle_time`, because the request may own a late effect.
-    pub long_waits: Backoff,
+    /// Waiting longer than `settle_time`, because the request may own a late effect: any, and one that names
+    /// no request in progress.
+    pub long_waits: [Backoff; 2],
     /// How many of its executions have waited until a later commit of production that names the request.
     pub awaited_commit_count: u32,
     /// Trying more than the likeliest states.
@@ -148,6 +149,10 @@ impl RouteHistory {
         if self.targets.len() < MAX_TARGET_COUNT {
             self.targets.extend(list_targets(effect));
         }
+    }
+
+    pub fn has_any_target(&self, targets: &[String]) -> bool {
+        targets.iter().any(|target| self.targets.contains(target))
     }
 
     /// Counts the control's targets in the `round` that decided a request.
@@ -242,12 +247,14 @@ impl RouteHistory {
 pub(crate) struct Routes {
     histories: HashMap<RouteKey, RouteHistory>,
     pub background_jobs: BackgroundJobs,
+    /// The kinds of transaction that each side has had in the concurrent replay.
+    pub concurrent_writes: [BackgroundJobs; 2],
     pub added_columns: AddedColumns,
     pub omitted_tables: OmittedTables,
     /// Looking for a background job, because a sandbox had an effect between two requests.
     pub background_probes: Backoff,
-    /// Whether an effect of an unknown request had a value that only equal inputs can check.
-    pub has_derived_effect: bool,
+    /// Whether the concurrent replay has paired a transaction, or an effect with a derived value.
+    pub has_paired_effect: bool,
     /// The latest such delay of any route. Routes usually share a producer.
     producer_delay: Duration,
 }

@@ -14,7 +14,7 @@ fn to_keys(keys: &[(&str, &str)]) -> Vec<(String, String)> {
     keys.iter().map(|&(production, control)| (production.into(), control.into())).collect()
 }
 
-/// Returns each patch as `table[key].column: control -> candidate`.
+/// Returns each patch as `table[key].column: control -> candidate`, and each insert as `table: values`.
 fn list_patches(control: &[Change], candidate: &[Change]) -> Option<Vec<String>> {
     let mut session = Session::new();
     let round = execute_round(&mut session, control, candidate);
@@ -25,7 +25,14 @@ fn list_patches(control: &[Change], candidate: &[Change]) -> Option<Vec<String>>
         format!("{}[{}].{column}: {control} -> {candidate}", table.name, key.join(","))
     };
     let patches = session.comparator.list_row_patches(&round, &to_keys(&[("7", "1000000001")]))?;
-    Some(patches.into_iter().map(format_patch).collect())
+    let inserts = patches.inserts.into_iter().map(|row| {
+        format!(
+            "{}: {}",
+            row.table.name,
+            Vec::from_iter(row.new_values.into_iter().flatten()).join(",")
+        )
+    });
+    Some(patches.columns.into_iter().map(format_patch).chain(inserts).collect())
 }
 
 #[test]
@@ -49,10 +56,15 @@ fn a_patch_has_only_the_differing_column_under_productions_key() {
 }
 
 #[test]
+fn a_row_that_only_the_candidate_inserts_refers_to_productions_key() {
+    let entry = ("audit", "", "id=1000000009,order_id=1000000001");
+    assert_eq!(list_patches(&[], &[entry]).unwrap(), ["audit: 1000000009,7"]);
+}
+
+#[test]
 fn no_patch_expresses_another_set_of_rows() {
     let order = ("orders", "", "id=1,total=5");
     assert_eq!(list_patches(&[order], &[]), None);
-    assert_eq!(list_patches(&[], &[order]), None);
     assert_eq!(list_patches(&[("items", "id=1", "")], &[("items", "id=2", "")]), None);
     // No update can address a row without a key.
     assert_eq!(list_patches(&[("log", "", "n=1")], &[("log", "", "n=2")]), None);

@@ -5,11 +5,12 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use foldhash::HashSet;
-use shadowtee_capture::{RowChange, Timestamp};
-use shadowtee_diff::{Comparator, Round};
+use shadowtee_capture::{RowChange, RowOperation, Timestamp};
+use shadowtee_diff::{Comparator, Effect, Round};
 use shadowtee_verdict::{RunSummary, Side, UncomparedKind};
 
-use crate::routes::{RouteKey, Routes, hash_rows};
+use super::paired_transactions::Neighbors;
+use crate::routes::{RouteHistory, RouteKey, Routes, hash_rows, list_targets};
 
 /// No race is counted on further rows.
 const MAX_COUNTED_ROW_COUNT: usize = 1 << 18;
@@ -36,6 +37,8 @@ pub(crate) struct ContendedEffect {
     pub(super) changes: Vec<RowChange>,
     /// How many of its contenders in progress have written one of its rows when executed alone.
     pub(super) writer_count: Cell<u32>,
+    /// The control's last transactions on the same tables that have an equal counterpart.
+    pub(super) paired_neighbors: Option<Neighbors>,
     pub state: Cell<EffectState>,
     pub is_explained: Cell<bool>,
     /// An unpaired effect of the other side on the same targets. The two differ only in values, as
@@ -57,6 +60,58 @@ impl ContendedEffect {
         self.state.get() == EffectState::Unpaired
             && !self.is_folded
             && self.opposite.borrow().is_none()
+    }
+
+    /// Whether each transaction that `round` has on its tables is also among the paired ones, on the same
+    /// stored row. It is then not the write of that request.
+    pub fn is_other_write(&self, round: &Round, comparator: &Comparator) -> bool {
+        let is_paired = |own: &Effect| {
+            let rows = own.as_rows().iter().zip(hash_rows(own));
+            let mut stored_rows = rows.filter(|(row, _)| row.operation != RowOperation::Insert);
+            stored_rows.next().is_some_and(|(_, hash)| {
+                self.list_neighbors().any(|paired| {
+                    hash_rows(paired).any(|other| other == hash)
+                        && comparator.are_transactions_equal(
+                            [own.as_rows(), paired.as_rows()],
+                            self.timestamp,
+                        )
+                })
+            })
+        };
+        let has_target =
+            |own: &&Effect| list_targets(own).iter().any(|it| self.targets.contains(it));
+        let mut effects = round.get_reference().1.effects.iter().filter(has_target).peekable();
+        effects.peek().is_some() && effects.all(is_paired)
+    }
+
+    /// Whether it is the transaction that the control has in `round`, and no repetition of a paired one.
+    /// The other side then lacks that transaction.
+    pub fn is_expected_write(&self, round: &Round, comparator: &Comparator) -> bool {
+        let is_equal = |other: &Effect| {
+            !other.as_rows().is_empty()
+                && comparator
+                    .are_transactions_equal([other.as_rows(), &self.changes], self.timestamp)
+        };
+        self.state.get() == EffectState::Unpaired
+            && !self.changes.is_empty()
+            && round.get_reference().1.effects.iter().any(is_equal)
+            && (self.paired_neighbors.is_some() || !self.is_surplus())
+            && !self.list_neighbors().any(is_equal)
+    }
+
+    /// Whether it is a background job's, and the other side has never written anything like it.
+    pub fn is_one_sided_job(&self, routes: &Routes) -> bool {
+        routes.background_jobs.has_rows(&self.changes)
+            && !routes.concurrent_writes[usize::from(self.side == Side::Candidate)]
+                .has_rows(&self.changes)
+    }
+
+    fn has_linked_route(&self) -> bool {
+        self.active_routes.iter().any(|entry| entry.1)
+    }
+
+    fn list_neighbors(&self) -> impl Iterator<Item = &Effect> {
+        self.paired_neighbors.iter().flat_map(|list| list.iter().rev()).map(|paired| &paired.effect)
     }
 
     pub(super) fn set_opposites([left, right]: [&Rc<Self>; 2]) {
@@ -102,6 +157,8 @@ pub(crate) struct Contention {
     pub lateness: Duration,
     pub max_delay: Duration,
     pub is_linked: bool,
+    /// Whether the request's method may write.
+    pub is_write: bool,
 }
 
 /// Returns the side that wrote a row otherwise under concurrency than it did alone in `round`, while the
@@ -145,7 +202,32 @@ pub(crate) fn take_racing_side(
     })
 }
 
+/// Returns the only side that lacks, under concurrency, a transaction that both sides have alone in `round`.
+/// Each row is counted once.
+pub(crate) fn take_lacking_side(
+    contentions: &[Contention],
+    round: &Round,
+    comparator: &Comparator,
+    counted_rows: &mut HashSet<u64>,
+) -> Option<Side> {
+    let effects = contentions.iter().filter(|it| it.lateness.is_zero()).map(|it| &it.effect);
+    let expected = Vec::from_iter(effects.filter(|it| it.is_expected_write(round, comparator)));
+    let effect =
+        expected.iter().find(|it| !it.rows.iter().any(|row| counted_rows.contains(row)))?;
+    let is_counted = expected.iter().all(|other| other.side == effect.side)
+        && counted_rows.len() < MAX_COUNTED_ROW_COUNT;
+    is_counted.then(|| {
+        counted_rows.extend(&effect.rows);
+        if effect.side == Side::Candidate { Side::Control } else { Side::Candidate }
+    })
+}
+
 impl Contention {
+    /// Whether anything but its time connects the effect with a request of a route with `history`.
+    pub fn is_related(&self, history: &RouteHistory) -> bool {
+        self.is_linked || history.has_any_target(&self.effect.targets)
+    }
+
     /// Keeps the effect from being reported as uncompared. A refusal or a crash is still reported.
     pub fn excuse(&self) {
         let is_excusable = self.effect.kind.is_some() && !self.effect.is_crash;
@@ -159,6 +241,11 @@ impl Contention {
             && self.is_linked
             && self.lateness.is_zero()
             && linked_routes.all(|entry| entry.0 == route)
+    }
+
+    /// Whether the effect shares a rare value with this request, and with none that was in progress.
+    pub fn is_only_late_link(&self) -> bool {
+        self.is_linked && !self.effect.has_linked_route()
     }
 
     /// Whether a request of `route` has to be executed again, by what is known about routes now.
@@ -182,6 +269,14 @@ impl Contention {
                 true
             }
             _ if !self.lateness.is_zero() => !has_usual_owner(),
+            // Nor does it make it the owner of a wrong value, if another write is as closely linked.
+            EffectState::Unpaired
+                if self.is_write
+                    && !effect.is_surplus()
+                    && (self.is_linked || !effect.has_linked_route()) =>
+            {
+                true
+            }
             _ => !routes.is_known(route) || !has_usual_owner(),
         }
     }

@@ -6,6 +6,7 @@
 mod contention;
 mod no_op_removals;
 mod overtaking;
+mod paired_transactions;
 mod pool;
 mod startup;
 mod windows;
@@ -21,7 +22,7 @@ use shadowtee_cluster::Generation;
 use shadowtee_diff::{Effect, KeyMap, Production, Screening, is_safe_method};
 use shadowtee_verdict::{InconclusiveReason, Side};
 
-pub(crate) use self::contention::{ContendedEffect, Contention, EffectState, take_racing_side};
+pub(crate) use self::contention::{Contention, EffectState, take_lacking_side, take_racing_side};
 use self::overtaking::Overtaking;
 use self::pool::{EffectPool, get_uncompared_kind};
 use self::windows::WindowId;
@@ -108,12 +109,8 @@ impl ScreenedRequest {
     }
 
     /// Iterates over the unpaired effects that name it, and no request of another route in progress.
-    pub fn list_own_effects(&self) -> impl Iterator<Item = &ContendedEffect> {
-        let contentions = self
-            .contentions
-            .iter()
-            .filter(|found| self.may_write() && found.is_only_link(self.route));
-        contentions.map(|found| &*found.effect)
+    pub fn list_own_effects(&self) -> impl Iterator<Item = &Contention> {
+        self.contentions.iter().filter(|found| self.may_write() && found.is_only_link(self.route))
     }
 
     /// Call it if no lane executes the request.
@@ -486,6 +483,10 @@ impl Environment {
             }
             return;
         }
+        if !unowned.effect.as_rows().is_empty() {
+            context.routes.borrow_mut().concurrent_writes[side as usize]
+                .add_effect(&unowned.effect);
+        }
         self.pool.borrow_mut().add_effect(side, unowned, &mut |sides| self.pair_effects(sides));
     }
 
@@ -501,13 +502,13 @@ impl Environment {
             candidate.recording.as_deref(),
             context.replay_position.get(),
         )?;
-        context.routes.borrow_mut().has_derived_effect |= pairing.has_derived_value;
+        let has_rows = !candidate.effect.as_rows().is_empty();
+        context.routes.borrow_mut().has_paired_effect |= pairing.has_derived_value || has_rows;
         let mut summary = context.summary.borrow_mut();
         summary.add_schema_changes(&pairing.schema_changes);
         summary.add_rule_usage(&pairing.used_rules);
         // A later request of the session may read such a column in a lane.
         let has_other_value = pairing.has_added_value || !pairing.used_rules.is_empty();
-        let has_rows = !candidate.effect.as_rows().is_empty();
         Some(match has_other_value && has_rows && self.has_change_log() {
             true => EffectState::PairedWithOtherColumns,
             false => EffectState::Paired,

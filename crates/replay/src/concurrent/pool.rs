@@ -15,6 +15,7 @@ use shadowtee_verdict::{RunSummary, Side, UncomparedKind};
 
 use super::contention::{ContendedEffect, Contention, EffectState};
 use super::no_op_removals::NoOpRemovals;
+use super::paired_transactions::PairedTransactions;
 use super::windows::{Contender, Search, Windows};
 use crate::background::hash_value;
 use crate::instance::UnownedEffect;
@@ -47,6 +48,7 @@ pub(crate) struct EffectPool {
     summary: Rc<RefCell<RunSummary>>,
     pub(super) windows: Windows,
     no_op_removals: NoOpRemovals,
+    paired_transactions: PairedTransactions,
     /// Indexed by side, oldest first.
     pending: [VecDeque<PendingEffect>; 2],
     /// The unpaired effects that preceded those, for as long as a contender has no verdict.
@@ -80,6 +82,7 @@ impl EffectPool {
             summary,
             windows,
             no_op_removals: NoOpRemovals::default(),
+            paired_transactions: PairedTransactions::default(),
             pending,
             expired,
             paired_with_other_columns,
@@ -111,15 +114,15 @@ impl EffectPool {
         let Some((index, state)) = found else {
             return self.pending[side as usize].push_back(effect);
         };
-        let other = others.remove(index).expect("the index is that of a pending effect");
-        match other.contended {
+        let mut other = others.remove(index).expect("the index is that of a pending effect");
+        let contended = other.contended.take();
+        let [candidate, control] =
+            if side == Side::Candidate { [effect, other] } else { [other, effect] };
+        self.paired_transactions.add_effect(shape, control.unowned);
+        match contended {
             Some(contended) => ContendedEffect::set_paired([Some(&contended), None], state),
             None if state == EffectState::PairedWithOtherColumns => {
-                self.paired_with_other_columns.push(if side == Side::Candidate {
-                    effect
-                } else {
-                    other
-                });
+                self.paired_with_other_columns.push(candidate);
             }
             None => {}
         }
@@ -205,6 +208,9 @@ impl EffectPool {
                     _ => Vec::new(),
                 },
                 writer_count: Cell::new(0),
+                paired_neighbors: self
+                    .paired_transactions
+                    .list_neighbors(effect.shape, effect.unowned.interval.start),
                 state: Cell::new(state),
                 // The control's failure says nothing about the candidate.
                 is_explained: Cell::new(is_crash && side == Side::Control),
@@ -217,9 +223,14 @@ impl EffectPool {
                 timestamp,
             });
             self.unreported.extend(oldest_open.map(|oldest| (Rc::downgrade(&contended), oldest)));
-            for Contender { id, lateness, max_delay, is_linked, .. } in contenders {
-                let contention =
-                    Contention { effect: contended.clone(), lateness, max_delay, is_linked };
+            for Contender { id, lateness, max_delay, is_linked, is_write, .. } in contenders {
+                let contention = Contention {
+                    effect: contended.clone(),
+                    lateness,
+                    max_delay,
+                    is_linked,
+                    is_write,
+                };
                 self.windows.add_contention(id, contention);
             }
             self.no_op_removals.add_effect(side, &effect.unowned.effect, true);

@@ -60,6 +60,7 @@ pub(super) struct Contender {
     pub max_delay: Duration,
     /// Whether they share a rare value.
     pub is_linked: bool,
+    pub is_write: bool,
 }
 
 #[derive(Default)]
@@ -197,6 +198,7 @@ impl Windows {
                     .answered_at
                     .map_or(Duration::ZERO, |answered_at| end - answered_at),
                 is_linked: linked_ids.contains(&id),
+                is_write: window.is_write,
             };
             let earlier = || recent.iter().take_while(|(_, window, _)| window.sent_at <= end);
             let unlinked = earlier()

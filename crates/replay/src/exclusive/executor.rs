@@ -22,6 +22,7 @@ use crate::credentials::{AssumedSignature, SignatureChoice};
 use crate::http_client::WireRequest;
 use crate::instance::store::{SavedWrites, Store};
 use crate::instance::{Instance, OpenRequest, Purpose, Stores, start_instances};
+use crate::patches::Patches;
 use crate::request::PreparedRequest;
 use crate::routes::{RouteKey, add_wait_margin};
 use crate::values::{Values, Words};
@@ -220,18 +221,36 @@ impl Executor {
         Ok(())
     }
 
+    /// Moves both sides' sequences forward to at least `values`.
+    pub async fn advance_sequences(&self, values: &SequenceValues) -> Result<(), ReplayError> {
+        let mut positions = self.read_sequences().await?;
+        // The empty name is that of the transaction counter.
+        for (name, &value) in values.iter().filter(|(name, _)| !name.ends_with('\0')) {
+            positions.entry(name.clone()).and_modify(|it| *it = value.max(*it)).or_insert(value);
+        }
+        self.set_sequences(&positions, 0).await
+    }
+
     /// Gives the candidate's rows the values that it wrote earlier in the session, until the next undo.
-    /// They replace the `substitutes`.
+    /// Those are the `patches` through `time`, and replace the `substitutes`.
     pub async fn apply_patches(
         &mut self,
         substitutes: &[RowPatch],
-        patches: &[&RowPatch],
+        patches: &Patches,
+        time: Timestamp,
     ) -> Result<(), ReplayError> {
+        let (inserts, patches) = (patches.list_inserts_through(time), patches.list_through(time));
         let instance = &self.sides[0].instance;
         let database = instance.stores.find_followed_database();
-        let Some(database) = database.filter(|_| substitutes.len() + patches.len() > 0) else {
+        let Some(database) =
+            database.filter(|_| inserts.len() + substitutes.len() + patches.len() > 0)
+        else {
             return Ok(());
         };
+        for row in inserts {
+            // Production may have inserted a row with its key since.
+            _ = database.write_rows(&[row]).await;
+        }
         for substitute in substitutes {
             // A constraint may refuse another row's value.
             _ = database.apply_patch(substitute).await;
@@ -646,7 +665,7 @@ impl UndoableSide {
                     late_delay = Some(delay);
                     let mut routes = context.routes.borrow_mut();
                     let history = routes.get_mut(subject.route);
-                    history.long_waits.record_attempt(true);
+                    history.long_waits.iter_mut().for_each(|waits| waits.record_attempt(true));
                     if has_related_effect(subject, &observation, old_count) {
                         history.add_late_effect(delay, call_window);
                     }

@@ -12,7 +12,7 @@ use shadowtee_cluster::Generation;
 use shadowtee_database::{ChangeLogDescription, ChangeLogReader, SequenceValues};
 use shadowtee_diff::{
     Caveat, Measuring, OTHER_STATUS_DISTANCE, Reexecution, Repetition, Round, RoundLimits,
-    RowPatch, SessionIdentifiers, is_safe_method,
+    RowPatch, RowPatches, SessionIdentifiers, is_safe_method,
 };
 use shadowtee_verdict::{InconclusiveReason, Side, VerdictKind};
 
@@ -51,7 +51,9 @@ const MAX_AWAITED_COMMIT_COUNT: u32 = 2;
 pub(crate) struct LaneResult {
     pub reexecution: Reexecution,
     /// What the candidate wrote differently, or `None` if patches cannot express that.
-    pub patches: Option<Vec<RowPatch>>,
+    pub patches: Option<RowPatches>,
+    /// The lane's sequences, if those have an insert.
+    pub sequences: SequenceValues,
     /// When production began to commit its rows, or else the time of its state.
     pub committed_at: Timestamp,
     /// Whether it may have used a store without a change log or an omitted table, which a lane has as
@@ -176,6 +178,9 @@ impl Lane {
             self.executor.probe_background_jobs(None).await?;
         }
         self.execute_earlier_requests(subject, range.earliest).await?;
+        if !patches.sequences.is_empty() {
+            self.executor.advance_sequences(&patches.sequences).await?;
+        }
         let commit_wait = self.plan_commit_wait(subject, range);
         subject.next_wait.update(|wait| wait.max(commit_wait.unwrap_or_default()));
         let (mut measuring, mut has_measured_write) = (Measuring::IfDue, false);
@@ -212,19 +217,30 @@ impl Lane {
             let round = reexecution.get_deciding_round();
             let (rows, keys) = self.find_own_transactions(subject, round, state);
             let committed_at = match rows {
+                // A later transaction of another request can have the same values.
+                RowEvidence::Found { next_state, .. } if subject.min_wait.get().is_zero() => {
+                    self.window.get_timestamp(range.latest.min(next_state + 1))
+                }
                 RowEvidence::Found { next_state, .. } => self.window.get_timestamp(next_state + 1),
                 _ => self.window.get_timestamp(state),
             };
             let patches = self.context.comparator.list_row_patches(round, &keys);
+            let sequences = match patches.as_ref().is_some_and(|it| !it.inserts.is_empty()) {
+                true => self.executor.read_sequences().await?,
+                false => SequenceValues::new(),
+            };
             let has_unlogged_access =
                 self.executor.take_unlogged_access() || !self.omitted_tables.is_empty();
             let mut routes = self.context.routes.borrow_mut();
             routes.get_mut(subject.route).awaited_commit_count += u32::from(commit_wait.is_some());
             let control_rows = round.get_reference().1.list_rows();
-            routes.added_columns.add_samples(control_rows, patches.as_deref().unwrap_or_default());
+            routes
+                .added_columns
+                .add_samples(control_rows, patches.as_ref().map_or(&[], |it| &it.columns));
             return Ok(Some(LaneResult {
                 reexecution,
                 patches,
+                sequences,
                 committed_at,
                 has_unlogged_access,
             }));
@@ -460,8 +476,10 @@ impl Lane {
             self.executor.resume_writes(writes).await?;
             self.session_writes = Some(self.executor.save_unlogged_writes());
         }
-        let patches = patches.list_through(self.window.get_timestamp(state));
-        self.executor.apply_patches(&std::mem::take(&mut self.substitutes), &patches).await?;
+        let substitutes = std::mem::take(&mut self.substitutes);
+        self.executor
+            .apply_patches(&substitutes, patches, self.window.get_timestamp(state))
+            .await?;
         let min_wait = match repetition.needs_full_wait {
             true => self.context.run.spec.replay.call_window,
             false => Duration::ZERO,

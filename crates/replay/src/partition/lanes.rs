@@ -121,7 +121,9 @@ impl Partition {
         if let Some((mut subject, generation)) = subject.zip(generation).filter(|_| is_allowed) {
             subject.next_wait.set(self.plan_first_wait(&suspect));
             subject.min_wait.set(self.plan_min_wait(&suspect));
-            subject.were_sides_equal = !screened.may_differ();
+            // Equal calls show that a cache is refreshed only if they are production's.
+            subject.were_sides_equal =
+                !screened.may_differ() && !screened.screening.has_call_deviation();
             subject.shown_fields = screened.screening.list_candidate_fields();
             subject.previous_write_at = screened.previous_write_at;
             if let Some(request) = suspect.predecessor.as_ref().filter(|_| screened.may_differ()) {
@@ -224,7 +226,13 @@ impl Partition {
             return Ok(());
         }
         let suspect = match result {
-            Some(LaneResult { reexecution, patches, committed_at, has_unlogged_access }) => {
+            Some(LaneResult {
+                reexecution,
+                patches,
+                sequences,
+                committed_at,
+                has_unlogged_access,
+            }) => {
                 suspect.lacks_own_writes = has_unlogged_access && !screened.is_first;
                 let session = &screened.session;
                 // Where the concurrent replay lacked production's state, so would a session replay.
@@ -234,9 +242,14 @@ impl Partition {
                 if let Some(time) = suspect.provisional_commit.take() {
                     session.patches.borrow_mut().remove_commit(time);
                 }
-                let has_patches = patches.as_ref().is_some_and(|patches| !patches.is_empty());
+                let has_patches =
+                    patches.as_ref().is_some_and(|it| it.columns.len() + it.inserts.len() > 0);
                 context.routes.borrow_mut().get_mut(screened.route).has_patches |=
-                    patches.iter().flatten().any(|patch| !patch.is_default);
+                    patches.as_ref().is_some_and(|patches| !patches.is_default());
+                session.patches.borrow_mut().sequences.extend(sequences);
+                if patches.is_none() {
+                    session.patches.borrow_mut().remove_inserts();
+                }
                 match patches {
                     Some(patches) if reexecution.is_reproduced() => {
                         let has_room = session.patches.borrow_mut().extend(patches, committed_at);
@@ -248,7 +261,7 @@ impl Partition {
                     {
                         session.has_rejected_rows.set(true);
                     }
-                    Some(patches) if patches.iter().all(|patch| patch.is_default) => {}
+                    Some(patches) if patches.is_default() => {}
                     _ => session.has_unpatched_rows.set(true),
                 }
                 // It may have read what an overlapping request of its session wrote, as a double submit

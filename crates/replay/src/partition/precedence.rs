@@ -6,9 +6,29 @@ use shadowtee_verdict::{InconclusiveReason, Side, Stage, VerdictKind};
 use super::Partition;
 use super::settlement::{ComparedRequest, Settlement};
 use super::triage::{Need, Suspect};
-use crate::concurrent::{Contention, EffectState, ScreenedRequest, take_racing_side};
+use crate::concurrent::{
+    Contention, EffectState, ScreenedRequest, take_lacking_side, take_racing_side,
+};
 use crate::exclusive::LaneResult;
 use crate::routes::{hash_rows, list_targets};
+
+/// Whether a side has an effect on one of the targets of `contention` in the round that decides `result`.
+fn has_target(result: &Reexecution, contention: &Contention) -> bool {
+    let effects = result.get_deciding_round().list_observations().flat_map(|side| &side.effects);
+    effects.flat_map(list_targets).any(|target| contention.effect.targets.contains(&target))
+}
+
+/// Iterates over the differing effects of both sides that name `screened`, and that its lane lacks.
+fn list_unreached<'a>(
+    screened: &'a ScreenedRequest,
+    lane_result: &'a Reexecution,
+) -> impl Iterator<Item = &'a Contention> {
+    screened.contentions.iter().filter(|found| {
+        found.is_only_link(screened.route)
+            && !found.effect.is_surplus()
+            && !has_target(lane_result, found)
+    })
+}
 
 impl Partition {
     /// Settles `suspect` with its `lane_result`, or returns it if its session has to be replayed too.
@@ -33,7 +53,7 @@ impl Partition {
                     || (suspect.lacks_own_writes
                         && need == Need::Suspicion
                         && screened.may_differ())
-                    || self.plan_row_check(screened)
+                    || self.plan_row_check(screened, &reexecution)
             }
             VerdictKind::Inconclusive(_) => {
                 reexecution.record_failure(comparator);
@@ -78,16 +98,16 @@ impl Partition {
     }
 
     /// Whether to replay the session of a request that matches in a lane, and whose rows differed in the
-    /// concurrent replay. The cause is usually a race, but may be in a cookie or in memory.
-    fn plan_row_check(&self, screened: &ScreenedRequest) -> bool {
+    /// concurrent replay. The cause is usually a race, but may be in a cookie or in memory. Or only the
+    /// snapshot's rows lead to that write.
+    fn plan_row_check(&self, screened: &ScreenedRequest, lane_result: &Reexecution) -> bool {
         let mut routes = self.context.routes.borrow_mut();
         let checks = &mut routes.get_mut(screened.route).row_checks;
         let is_unpaired = |found: &Contention| {
             found.effect.state.get() == EffectState::Unpaired && found.lateness.is_zero()
         };
-        !screened.is_first
-            && screened.may_write()
-            && screened.contentions.iter().any(is_unpaired)
+        (!screened.is_first && screened.may_write() && screened.contentions.iter().any(is_unpaired)
+            || list_unreached(screened, lane_result).next().is_some())
             && checks.try_acquire()
     }
 
@@ -167,6 +187,10 @@ impl Partition {
                 (Match, _) => false,
                 (_, Match) => !lane_result.has_unexplained_deviation(),
             };
+        if let Some(result) = result.as_ref().ok().filter(|result| result.are_sides_equal()) {
+            let unreached = list_unreached(&suspect.screened, &lane_result);
+            unreached.filter(|found| has_target(result, found)).for_each(Contention::excuse);
+        }
         let was_useful = result.as_ref().is_ok_and(is_decisive);
         match (lane_verdict, self.context.routes.borrow_mut().get_mut(suspect.screened.route)) {
             (Inconclusive(_), history) => history.session_replays.record_attempt(was_useful),
@@ -238,19 +262,30 @@ impl Partition {
         self.settle_reexecuted(suspect, need, result, Stage::Session);
     }
 
+    /// Call it for a request whose effects are not compared.
+    pub(super) fn excuse_possible_effects(&self, screened: &ScreenedRequest) {
+        let mut routes = self.context.routes.borrow_mut();
+        let history = routes.get_mut(screened.route);
+        let contentions = screened.contentions.iter();
+        contentions.filter(|it| it.is_write || it.is_related(history)).for_each(Contention::excuse);
+    }
+
     /// Settles a request with the result of the concurrent replay: a match, unless there is a `reason`.
     pub(super) fn settle_screened(&self, suspect: Suspect, reason: Option<InconclusiveReason>) {
         if reason.is_none() && !suspect.screened.slow_calls.is_empty() {
             let (screened, mut routes) = (&suspect.screened, self.context.routes.borrow_mut());
             routes.get_mut(screened.route).tested_latencies.add_calls(&screened.slow_calls);
         }
+        // An inconclusive verdict says itself that the request's effects were not compared.
+        if reason.is_some() {
+            self.excuse_possible_effects(&suspect.screened);
+        }
         let ScreenedRequest { sequence, screening, contentions, refusals, follows_failure, .. } =
             suspect.screened;
-        // An inconclusive verdict says itself that the request's effects were not compared.
-        contentions.iter().filter(|_| reason.is_some()).for_each(Contention::excuse);
-        // Production's own process may have ended on it.
-        let crashes =
-            contentions.iter().filter(|it| it.effect.is_crash && !screening.is_comparable());
+        // Production's own process may have ended on it, if the control's has too.
+        let crashes = contentions.iter().filter(|it| {
+            it.effect.is_crash && !it.effect.is_surplus() && !screening.is_comparable()
+        });
         crashes.for_each(|found| found.effect.is_explained.set(true));
         let mut comparison = self.context.comparator.conclude_screening(screening, reason);
         if follows_failure && reason.is_some() {
@@ -272,19 +307,16 @@ impl Partition {
     ) {
         let (comparator, mut screened) = (&self.context.comparator, suspect.screened);
         let mut routes = self.context.routes.borrow_mut();
+        screened.contentions.retain(|found| !found.effect.is_one_sided_job(&routes));
         let history = routes.get_mut(screened.route);
         reexecution.list_explained_rounds().iter().for_each(|round| history.add_surplus(round));
         let round = reexecution.get_deciding_round();
         history.count_targets(round);
         let effects = round.list_observations().flat_map(|side| &side.effects);
         let rows = foldhash::HashSet::from_iter(effects.flat_map(hash_rows));
-        let targets: Vec<_> = round
-            .list_observations()
-            .flat_map(|side| &side.effects)
-            .flat_map(list_targets)
-            .collect();
         let is_screened_match = comparator.is_screened_match(&mut screened.screening);
         let verdict = self.get_final_verdict(&reexecution);
+        let are_sides_equal = verdict == VerdictKind::Match && reexecution.are_sides_equal();
         let mut lone_side = reexecution.find_unreproduced_side(comparator, &screened.screening);
         let lacks_other_rows = stage == Stage::Session
             && self.context.run.spec.database.is_some()
@@ -293,13 +325,13 @@ impl Partition {
             && !screened.session.has_unanswered_request.get();
         // Only the concurrent replay had other sessions' writes, such as a filled cache. That may be
         // a race only if the control has such differences too.
-        let has_unreached_effect = screened
-            .list_own_effects()
-            .any(|effect| !effect.targets.iter().any(|target| targets.contains(target)));
+        let has_unreached_effect =
+            screened.list_own_effects().any(|found| !has_target(&reexecution, found));
         let is_unreproduced = (history.has_unlogged_access || lacks_other_rows)
             && !history.has_unreproduced_control
             && (lone_side == Some(Side::Candidate) || has_unreached_effect)
             && verdict == VerdictKind::Match;
+        let mut surplus_side = None;
         for contention in &screened.contentions {
             let effect = &*contention.effect;
             // That the request failed with its process does not make it the cause.
@@ -316,32 +348,52 @@ impl Partition {
                 effect.is_explained.update(|was| was || has_failed(effect.side) && is_reported);
                 continue;
             }
-            let has_target = effect.targets.iter().any(|target| targets.contains(target));
+            let has_target = has_target(&reexecution, contention);
+            let has_row = effect.rows.iter().any(|row| rows.contains(row));
+            if !(has_row
+                || contention.is_linked
+                || effect.is_explained.get()
+                || effect.is_surplus())
+                && is_screened_match
+                && are_sides_equal
+                && effect.is_other_write(round, comparator)
+            {
+                continue;
+            }
             let is_surplus = effect.is_surplus();
             // A request that matches alone may have had one effect more in a race, if that names it or its
             // row, or if the state decides whether its route has that effect.
             let is_own_surplus = is_surplus
                 && contention.lateness <= history.settle_time
                 && (has_target && contention.is_linked
-                    || effect.rows.iter().any(|row| rows.contains(row))
+                    || has_row
                     || history.has_conditional_effect(&effect.targets));
             let is_reproduced = history.has_surplus(effect.side, &effect.targets);
             if is_own_surplus && !is_reproduced && is_screened_match && !effect.is_explained.get() {
-                lone_side = lone_side.or(Some(effect.side));
+                surplus_side = surplus_side
+                    .or(Some(effect.side).filter(|_| !effect.is_expected_write(round, comparator)));
             }
             if is_reproduced
                 || is_own_surplus
                 || has_target && !(is_surplus && reexecution.is_reproduced())
             {
                 effect.is_explained.set(true);
-            } else if !is_screened_match && (!is_surplus || screened.screening.do_sides_differ()) {
+            } else if !is_screened_match
+                && (!is_surplus && contention.is_related(history)
+                    || screened.screening.do_sides_differ()
+                        && (contention.is_write || contention.is_related(history)))
+            {
                 // It took another path in the concurrent replay, and may have had the effect there.
                 contention.excuse();
             }
         }
+        let (contentions, raced_rows) = (&screened.contentions, &mut history.raced_rows);
+        lone_side = lone_side.or(surplus_side);
         if verdict == VerdictKind::Match && lone_side.is_none() {
-            lone_side =
-                take_racing_side(&screened.contentions, round, comparator, &mut history.raced_rows);
+            lone_side = take_racing_side(contentions, round, comparator, raced_rows);
+        }
+        if are_sides_equal && lone_side.is_none() {
+            lone_side = take_lacking_side(contentions, round, comparator, raced_rows);
         }
         let mut refusals = Vec::new();
         for (&side, observation) in Side::ALL.iter().zip(round.list_observations()) {

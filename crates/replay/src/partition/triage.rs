@@ -90,9 +90,11 @@ impl Partition {
     pub(super) fn route_screened(&self, screened: ScreenedRequest, has_change_log: bool) {
         let has_lanes = has_change_log && self.context.run.spec.replay.max_lanes > 0;
         if screened.sequence.is_none() {
-            screened.contentions.iter().for_each(Contention::excuse);
-            // Production's rows stand for a request that precedes the run.
-            if screened.request.timestamp() <= self.context.run.start {
+            self.excuse_possible_effects(&screened);
+            // Production's rows stand for a request that precedes the run, but lack a new column.
+            let has_other_columns = (screened.contentions.iter())
+                .any(|found| found.effect.state.get() == EffectState::PairedWithOtherColumns);
+            if screened.request.timestamp() <= self.context.run.start && !has_other_columns {
                 return;
             }
             // It was compared before this attempt. A lane can only restore its patches.
@@ -157,10 +159,9 @@ impl Partition {
                 std::collections::BTreeSet::from_iter(unpaired.map(|effect| &effect.targets))
             );
         }
-        // The pairing of effects checks neither a derived value nor the order of store writes.
+        // The pairing of effects checks no derived value, nor their order, nor whose they are.
         let may_be_unchecked = screened.screening.has_derived_value()
-            || (routes.has_derived_effect || context.has_store_writes.get())
-                && screened.may_write();
+            || (routes.has_paired_effect || context.has_store_writes.get()) && screened.may_write();
         let history = routes.get_mut(screened.route);
         // Where the concurrent replay has missed a mismatch, its match is no verdict at any lag.
         // Nor is it where a late effect may have had no contender, because the settle time was unknown.
@@ -225,16 +226,18 @@ impl Partition {
         let surplus = plausible.clone().filter(|found| found.effect.is_surplus());
         let short_wait = (surplus.map(|found| found.max_delay).max())
             .map_or(Duration::ZERO, |delay| add_wait_margin(delay).min(PROBE_WAIT));
+        let is_likeliest_owner = plausible.clone().any(Contention::is_only_late_link);
         let lateness = plausible.map(|found| found.lateness).max().unwrap_or_default();
         let history = routes.get_mut(screened.route);
         history.execution_count += 1;
         let count = history.execution_count;
         let is_probe =
             screened.may_write() && count.is_power_of_two() && count.ilog2().is_multiple_of(2);
-        let wait = match lateness > history.settle_time && history.long_waits.try_acquire() {
+        let long_waits = &mut history.long_waits[usize::from(is_likeliest_owner)];
+        let wait = match lateness > history.settle_time && long_waits.try_acquire() {
             true => {
                 // A batch plans all of its waits at once, so each is useless until it finds an effect.
-                history.long_waits.record_attempt(false);
+                long_waits.record_attempt(false);
                 lateness + lateness / 4 + PROBE_WAIT
             }
             false if is_probe => PROBE_WAIT,

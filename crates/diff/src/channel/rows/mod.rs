@@ -14,13 +14,16 @@ use shadowtee_verdict::{Channel, DifferenceKind};
 
 pub use self::fold::format_table_name;
 use self::fold::{Row, fold_changes};
-pub use self::patch::RowPatch;
+pub use self::patch::{RowPatch, RowPatches};
 use self::similarity::hash_children;
 use crate::body::parse_json;
 use crate::pair::{MIN_DISTINCTIVE_LENGTH, Pair, Relation};
 use crate::pairing::pair_elements;
 use crate::value::{Decimal, Value, is_digits};
 use crate::walk::{Delta, Operand, describe_moved_key};
+
+/// A row of the reference, and its counterpart.
+type RowPair<'r> = (Row<'r>, Row<'r>);
 
 fn is_numeric(column: &ColumnSchema) -> bool {
     let type_names = ["smallint", "integer", "bigint", "numeric", "real", "double precision"];
@@ -116,19 +119,19 @@ impl Pair<'_> {
         reference: impl Iterator<Item = &'r RowChange>,
         actual: impl Iterator<Item = &'r RowChange>,
     ) {
-        for (reference, actual) in self.pair_rows(reference, actual) {
+        for (reference, actual) in self.pair_rows(reference, actual).0 {
             self.compare_columns(&reference, &actual);
             self.findings.has_added_value |=
                 list_added_values(&reference, &actual).any(|(.., is_default)| !is_default);
         }
     }
 
-    /// Returns the corresponding rows, and records the others as deviations.
+    /// Returns the corresponding rows, and the others, which it records as deviations.
     fn pair_rows<'r>(
         &mut self,
         reference: impl Iterator<Item = &'r RowChange>,
         actual: impl Iterator<Item = &'r RowChange>,
-    ) -> Vec<(Row<'r>, Row<'r>)> {
+    ) -> (Vec<RowPair<'r>>, Vec<(DifferenceKind, Row<'r>)>) {
         let (mut reference, mut actual) =
             (fold_changes(reference, self.has_old_images()), fold_changes(actual, true));
         for rows in [&mut reference, &mut actual] {
@@ -147,7 +150,7 @@ impl Pair<'_> {
             let row = reference.iter().find(|row| row.get_group() == group);
             row.map(|row| row.table.columns.iter().filter(|column| column.is_foreign_key).count())
         });
-        let mut pairs = Vec::new();
+        let (mut pairs, mut unpaired) = (Vec::new(), Vec::new());
         for group @ (schema, name, operation) in groups {
             if operation == RowOperation::Omitted {
                 continue;
@@ -173,12 +176,14 @@ impl Pair<'_> {
             }
             for &index in pairing.missing.iter().filter(|_| is_right_complete) {
                 self.add_row(DifferenceKind::Missing, &left[index]);
+                unpaired.push((DifferenceKind::Missing, left[index]));
             }
             for &index in pairing.extra.iter().filter(|_| is_left_complete) {
                 self.add_row(DifferenceKind::Extra, &right[index]);
+                unpaired.push((DifferenceKind::Extra, right[index]));
             }
         }
-        pairs
+        (pairs, unpaired)
     }
 
     fn note_schema_changes(&self, control: &TableSchema, candidate: &TableSchema) {

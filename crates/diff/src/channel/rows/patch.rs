@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use shadowtee_capture::{ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema};
+use shadowtee_verdict::DifferenceKind;
 
 use super::fold::Row;
 use super::{list_added_values, list_common_columns};
@@ -24,23 +25,56 @@ pub struct RowPatch {
     pub is_default: bool,
 }
 
+/// All that the candidate wrote differently in one execution.
+#[derive(Debug, Default)]
+pub struct RowPatches {
+    /// The differences in the rows that both sides wrote.
+    pub columns: Vec<RowPatch>,
+    /// The rows that only the candidate inserted.
+    pub inserts: Vec<RowChange>,
+}
+
+impl RowPatches {
+    /// Whether production's rows have all of its values.
+    pub fn is_default(&self) -> bool {
+        self.inserts.is_empty() && self.columns.iter().all(|patch| patch.is_default)
+    }
+}
+
 impl Pair<'_> {
     /// Returns a patch for each column in which `candidate` deviates from `control`, or that only
-    /// the candidate has. Returns `None` if patches cannot express the difference, as for an extra
+    /// the candidate has. Returns `None` if patches cannot express the difference, as for a missing
     /// row. `to_production` translates a key that the control generated.
     pub(crate) fn list_patches<'r>(
         &mut self,
         control: impl Iterator<Item = &'r RowChange>,
         candidate: impl Iterator<Item = &'r RowChange>,
         to_production: impl Fn(&str) -> String,
-    ) -> Option<Vec<RowPatch>> {
-        let pairs = self.pair_rows(control, candidate);
+    ) -> Option<RowPatches> {
+        let (pairs, unpaired) = self.pair_rows(control, candidate);
         // A rule decides what is a difference. The session must read its own write regardless.
-        if self.findings.deviations.drain(..).any(|deviation| deviation.is_structural())
-            || self.scope.notes.take().relies_on_rule
-        {
-            return None;
-        }
+        self.findings.deviations.clear();
+        self.scope.notes.take();
+        let new_keys = self.findings.new_keys.clone();
+        let translate_value = |value: &str| {
+            let keys = new_keys.iter().find(|keys| keys.1 == value);
+            to_production(keys.map_or(value, |keys| &keys.0))
+        };
+        let inserts = unpaired.into_iter().map(|(kind, row)| {
+            (kind == DifferenceKind::Extra && row.operation == RowOperation::Insert).then(|| {
+                RowChange {
+                    table: Arc::new(row.table.clone()),
+                    operation: row.operation,
+                    old_values: Vec::new(),
+                    new_values: row
+                        .new_values
+                        .iter()
+                        .map(|it| it.as_deref().map(translate_value))
+                        .collect(),
+                }
+            })
+        });
+        let inserts = inserts.collect::<Option<_>>()?;
         let mut patches = Vec::new();
         for (control, candidate) in pairs {
             let added_values = list_added_values(&control, &candidate);
@@ -68,10 +102,7 @@ impl Pair<'_> {
                 }
             }
             for (column, control_value, index, is_default) in columns {
-                let value = candidate.get_value(index).map(|value| {
-                    let mut keys = self.findings.new_keys.iter();
-                    to_production(keys.find(|keys| keys.1 == value).map_or(value, |keys| &keys.0))
-                });
+                let value = candidate.get_value(index).map(translate_value);
                 let Some((table, key)) = describe_row(&control, column, &to_production) else {
                     if is_default {
                         continue;
@@ -87,7 +118,7 @@ impl Pair<'_> {
                 });
             }
         }
-        Some(patches)
+        Some(RowPatches { columns: patches, inserts })
     }
 }
 
