@@ -273,24 +273,23 @@ impl Reexecution {
         }
     }
 
-    /// Whether the candidate has other values in `round` than in the deciding one: in all fields in
-    /// which it is blamed, or else in one that the concurrent replay has shown.
+    /// Whether `round` lacks one of the deciding round's deviations in each field in which the candidate
+    /// is blamed. If there is none, whether it has a deviation that the concurrent replay has shown.
     pub fn is_changed_in(&self, comparator: &Comparator, round: &Round) -> bool {
         let timestamp = round.production.capture.header.timestamp;
         let scope = Scope::new(&comparator.settings, &self.route, timestamp);
-        let results = [&self.results[self.get_deciding_index()], &round.assess(&scope)];
-        let is_changed = |field: &String| {
-            let [old_values, new_values] = results.map(|result| {
-                result.candidate.iter().filter(|it| it.field == *field).map(|it| &it.actual)
-            });
-            old_values.ne(new_values)
-        };
-        let blamed = (results[0].candidate.iter())
+        let deviations = round.assess(&scope).candidate;
+        let blamed = (self.results[self.get_deciding_index()].candidate.iter())
             .filter(|found| self.is_blamed(found) && scope.find_acceptance(found).is_none());
-        let blamed_fields = std::collections::BTreeSet::from_iter(blamed.map(|found| &found.field));
-        match blamed_fields.is_empty() {
-            true => self.limits.shown_fields.iter().any(is_changed),
-            false => blamed_fields.into_iter().all(is_changed),
+        let mut changes = std::collections::BTreeMap::<_, bool>::new();
+        for old in blamed {
+            *changes.entry(&old.field).or_default() |= !deviations.iter().any(|new| {
+                new.is_at(old) && (&new.reference, &new.actual) == (&old.reference, &old.actual)
+            });
+        }
+        match changes.is_empty() {
+            true => deviations.iter().any(|found| self.limits.shown_fields.contains(&found.field)),
+            false => changes.into_values().all(|is_changed| is_changed),
         }
     }
 

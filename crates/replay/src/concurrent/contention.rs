@@ -84,19 +84,23 @@ impl ContendedEffect {
         effects.peek().is_some() && effects.all(is_paired)
     }
 
-    /// Whether it is the transaction that the control has in `round`, and no repetition of a paired one.
+    /// Whether it is a transaction that both sides have in `round`, and no repetition of a paired one.
     /// The other side then lacks that transaction.
     pub fn is_expected_write(&self, round: &Round, comparator: &Comparator) -> bool {
-        let is_equal = |other: &Effect| {
-            !other.as_rows().is_empty()
-                && comparator
-                    .are_transactions_equal([other.as_rows(), &self.changes], self.timestamp)
+        let is_equal = |effect: &Effect, rows: &[RowChange]| {
+            !effect.as_rows().is_empty()
+                && comparator.are_transactions_equal([effect.as_rows(), rows], self.timestamp)
+        };
+        // Only the control's is compared with it, so that a new column favors neither side.
+        let is_counterpart = |own: &Effect| {
+            is_equal(own, &self.changes)
+                && round.candidate.effects.iter().any(|other| is_equal(own, other.as_rows()))
         };
         self.state.get() == EffectState::Unpaired
             && !self.changes.is_empty()
-            && round.get_reference().1.effects.iter().any(is_equal)
+            && round.get_reference().1.effects.iter().any(is_counterpart)
             && (self.paired_neighbors.is_some() || !self.is_surplus())
-            && !self.list_neighbors().any(is_equal)
+            && !self.list_neighbors().any(|paired| is_equal(paired, &self.changes))
     }
 
     /// Whether it is a background job's, and the other side has never written anything like it.
@@ -178,13 +182,22 @@ pub(crate) fn take_racing_side(
             continue;
         }
         let own_effects = &round.list_observations().nth(side)?.effects;
-        let mut counterparts = (own_effects.iter())
-            .filter(|own| hash_rows(own).any(|row| effect.rows.contains(&row)))
-            .peekable();
+        // The other rows of a transaction may be those of another request.
+        let list_shared = |own: &Effect| {
+            let own_rows = Vec::from_iter(hash_rows(own));
+            [(own.as_rows(), &own_rows, &effect.rows), (changes, &effect.rows, &own_rows)].map(
+                |(rows, hashes, other_hashes)| {
+                    let shared = rows.iter().zip(hashes).filter(|it| other_hashes.contains(it.1));
+                    Vec::from_iter(shared.map(|(row, _)| row.clone()))
+                },
+            )
+        };
+        let mut counterparts =
+            own_effects.iter().map(list_shared).filter(|[own, _]| !own.is_empty()).peekable();
         if counterparts.peek().is_some() {
             effect.writer_count.update(|count| count + 1);
             let is_equal = counterparts
-                .any(|own| comparator.are_transactions_equal([own.as_rows(), changes], timestamp));
+                .any(|[own, other]| comparator.are_transactions_equal([&own, &other], timestamp));
             let effects = if is_equal { &mut equal_effects } else { &mut other_effects };
             effects[side].get_or_insert(effect);
         }
