@@ -2,7 +2,8 @@
 
 use shadowtee_capture::{Capture, Request, RowChange, RowOperation};
 use shadowtee_verdict::{
-    Channel, Comparison, InconclusiveReason, Measurement, Side, Suspect, VerdictKind,
+    Channel, Comparison, DifferenceKind, InconclusiveReason, Measurement, Side, Suspect,
+    VerdictKind,
 };
 
 use crate::channel::Calls;
@@ -85,6 +86,19 @@ impl Screening {
     /// Whether the reference side had production's response and calls.
     pub fn is_reproduced(&self) -> bool {
         self.reference.deviations.is_empty()
+    }
+
+    /// Returns the only side that lacks one of production's calls.
+    pub fn find_side_without_call(&self) -> Option<Side> {
+        let lacks_call = |findings: &Findings| {
+            let mut deviations = findings.deviations.iter();
+            deviations.any(|it| it.channel == Channel::Calls && it.kind == DifferenceKind::Missing)
+        };
+        match [self.candidate_from_production.as_ref()?, &self.reference].map(lacks_call) {
+            [true, false] => Some(Side::Candidate),
+            [false, true] => Some(Side::Control),
+            _ => None,
+        }
     }
 
     /// Whether a side's calls differ from production's or from the other side's.

@@ -15,6 +15,10 @@ use crate::routes::{RouteHistory, RouteKey, Routes, hash_rows, list_targets};
 /// No race is counted on further rows.
 const MAX_COUNTED_ROW_COUNT: usize = 1 << 18;
 
+pub(crate) fn get_other_side(side: Side) -> Side {
+    if side == Side::Candidate { Side::Control } else { Side::Candidate }
+}
+
 /// What has become of an effect that had no equal counterpart in time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum EffectState {
@@ -106,8 +110,11 @@ impl ContendedEffect {
     /// Whether it is a background job's, and the other side has never written anything like it.
     pub fn is_one_sided_job(&self, routes: &Routes) -> bool {
         routes.background_jobs.has_rows(&self.changes)
-            && !routes.concurrent_writes[usize::from(self.side == Side::Candidate)]
-                .has_rows(&self.changes)
+            && !routes.concurrent_writes[get_other_side(self.side) as usize].has_rows(&self.changes)
+    }
+
+    pub(super) fn is_excusable(&self) -> bool {
+        self.kind.is_some() && !self.is_crash
     }
 
     fn has_linked_route(&self) -> bool {
@@ -231,7 +238,7 @@ pub(crate) fn take_lacking_side(
         && counted_rows.len() < MAX_COUNTED_ROW_COUNT;
     is_counted.then(|| {
         counted_rows.extend(&effect.rows);
-        if effect.side == Side::Candidate { Side::Control } else { Side::Candidate }
+        get_other_side(effect.side)
     })
 }
 
@@ -243,8 +250,7 @@ impl Contention {
 
     /// Keeps the effect from being reported as uncompared. A refusal or a crash is still reported.
     pub fn excuse(&self) {
-        let is_excusable = self.effect.kind.is_some() && !self.effect.is_crash;
-        self.effect.is_explained.update(|is_explained| is_explained || is_excusable);
+        self.effect.is_explained.update(|is_explained| is_explained || self.effect.is_excusable());
     }
 
     /// Whether the effect is unpaired, and shares a rare value only with requests of `route`, such as this one.

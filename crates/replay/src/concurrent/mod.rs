@@ -19,10 +19,14 @@ use std::time::{Duration, Instant};
 
 use shadowtee_capture::{Capture, DropReason, Failure, Outcome, Timestamp};
 use shadowtee_cluster::Generation;
-use shadowtee_diff::{Effect, KeyMap, Production, Screening, is_safe_method};
+use shadowtee_diff::{
+    CallAnswer, Effect, KeyMap, Observation, Production, Screening, is_safe_method,
+};
 use shadowtee_verdict::{InconclusiveReason, Side};
 
-pub(crate) use self::contention::{Contention, EffectState, take_lacking_side, take_racing_side};
+pub(crate) use self::contention::{
+    Contention, EffectState, get_other_side, take_lacking_side, take_racing_side,
+};
 use self::overtaking::Overtaking;
 use self::pool::{EffectPool, get_uncompared_kind};
 use self::windows::WindowId;
@@ -72,6 +76,9 @@ pub(crate) struct ScreenedRequest {
     /// Whether it overlapped such work, or a related write that it did not overlap in production. The
     /// faster side then differs more often, through no fault of its own.
     pub has_artificial_race: bool,
+    /// The side that omitted one of its calls, which both sides made for a related request. Only the
+    /// other side has then made it twice.
+    pub deduplicating_side: Option<Side>,
     /// Whether a write of its session was answered less than `call_window` before, and may have such work.
     pub follows_write: bool,
     /// When production answered the last write of its session, if that preceded its start.
@@ -253,8 +260,13 @@ impl Environment {
     }
 
     /// Adds the effects that no request has to the summary. Call it when the last request is settled.
-    pub fn flush_effects(&self) {
-        self.pool.borrow_mut().flush(Instant::now(), self.context.replay_position.get());
+    pub async fn flush_effects(&self) {
+        let ended_at = Instant::now();
+        let deadline = self.pool.borrow().find_pairing_deadline();
+        if let Some(deadline) = deadline {
+            tokio::time::sleep_until(deadline.into()).await;
+        }
+        self.pool.borrow_mut().flush(ended_at..Instant::now(), self.context.replay_position.get());
     }
 
     /// The cursor must stay before this timestamp, until an effect is paired, explained or reported.
@@ -351,6 +363,12 @@ impl Environment {
         let mut byte_count =
             OPEN_REQUEST_BYTES + size_of::<AnsweredRequest>() + values.byte_count();
         self.pool.borrow_mut().windows.record_answer(window, answered_at, values);
+        let has_extra_call = |side: &Observation| {
+            side.list_calls().any(|call| call.answer == CallAnswer::Unanswered)
+        };
+        if has_extra_call(&candidate) && control.as_ref().is_some_and(has_extra_call) {
+            self.pool.borrow_mut().windows.record_extra_call(window);
+        }
 
         let call_window = context.run.spec.replay.call_window;
         let follows_late_work = timestamp < session.last_late_work_at.get() + call_window;
@@ -419,6 +437,7 @@ impl Environment {
             discontinuity,
             follows_late_work,
             has_artificial_race,
+            deduplicating_side: None,
             follows_write,
             previous_write_at: Some(last_write_at)
                 .filter(|&it| it <= started_at)
@@ -558,6 +577,8 @@ impl Environment {
             screened.has_artificial_race |=
                 screened.screening.do_sides_differ() && pool.windows.is_reordered(window);
             screened.has_artificial_race |= screened.session.last_call_at.get() > Some(sent_at);
+            screened.deduplicating_side = (screened.screening.find_side_without_call())
+                .filter(|_| pool.windows.has_repeated_call(window));
             screened.contentions = pool.windows.close_window(window);
             let mut effects = [Vec::new(), Vec::new()];
             for Instance { side, recorder, .. } in &self.instances {

@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::time::{Duration, Instant};
 
@@ -25,6 +26,8 @@ use crate::values::Values;
 
 /// An effect waits this long for its counterpart before it gets contenders.
 const PAIRING_DELAY: Duration = Duration::from_millis(250);
+/// The two sides run a periodic job at most this far apart.
+const MAX_JOB_OFFSET: Duration = Duration::from_secs(2);
 /// How many effects of the other side are tried as the counterpart of a new one.
 const MAX_ATTEMPT_COUNT: usize = 96;
 /// How many of an effect's rows are looked for among those of its contenders.
@@ -57,6 +60,8 @@ pub(crate) struct EffectPool {
     paired_with_other_columns: Vec<PendingEffect>,
     /// Each unpaired effect that the summary may yet get, with the oldest request that was open then.
     unreported: Vec<(Weak<ContendedEffect>, Timestamp)>,
+    /// When the last request was settled.
+    ended_at: Option<Instant>,
 }
 
 /// Returns how the summary counts `effect` if no request has it, or `None` for a refusal.
@@ -87,6 +92,7 @@ impl EffectPool {
             expired,
             paired_with_other_columns,
             unreported,
+            ended_at: None,
         }
     }
 
@@ -236,15 +242,18 @@ impl EffectPool {
             self.no_op_removals.add_effect(side, &effect.unowned.effect, true);
             effect.contended = Some(contended);
         }
-        self.excuse_shared_removals();
+        self.excuse_unreported_effects();
         self.assign_opposites();
     }
 
-    /// Keeps them from being reported as uncompared. Their contenders are still executed again.
-    fn excuse_shared_removals(&self) {
+    /// Keeps shared removals and what follows `ended_at` from being reported as uncompared. Their
+    /// contenders are still executed again.
+    fn excuse_unreported_effects(&self) {
         for PendingEffect { unowned, contended, .. } in self.pending.iter().flatten() {
             if let Some(contended) = contended.as_ref().filter(|it| !it.is_explained.get())
-                && self.no_op_removals.is_shared(contended.side, &unowned.effect)
+                && (self.no_op_removals.is_shared(contended.side, &unowned.effect)
+                    || contended.is_excusable()
+                        && self.ended_at.is_some_and(|end| end < unowned.interval.end))
             {
                 contended.is_explained.set(true);
             }
@@ -291,13 +300,22 @@ impl EffectPool {
         end + PAIRING_DELAY <= now && self.pending.iter().all(is_assigned)
     }
 
-    /// Reports the effects that are still unpaired, when no request is open any more.
-    pub fn flush(&mut self, now: Instant, timestamp: Timestamp) {
-        self.assign_contenders(
-            now + PAIRING_DELAY + self.call_window,
-            timestamp,
-            &Routes::default(),
-        );
+    /// Returns until when the other side's job may still make the counterpart of an unexplained effect.
+    pub fn find_pairing_deadline(&self) -> Option<Instant> {
+        let is_open = |effect: &&PendingEffect| {
+            effect.contended.as_ref().is_none_or(|contended| !contended.is_explained.get())
+        };
+        let times = self.pending.iter().flatten().filter(is_open).map(|it| it.unowned.interval.end);
+        times.max().map(|time| time + self.call_window.min(MAX_JOB_OFFSET))
+    }
+
+    /// Reports the effects that are still unpaired, when no request is open any more. Those of
+    /// `final_wait` are only counterparts.
+    pub fn flush(&mut self, final_wait: Range<Instant>, timestamp: Timestamp) {
+        self.ended_at = Some(final_wait.start);
+        self.excuse_unreported_effects();
+        let now = final_wait.end + PAIRING_DELAY + self.call_window;
+        self.assign_contenders(now, timestamp, &Routes::default());
         (self.pending, self.expired) = Default::default();
     }
 }
@@ -344,7 +362,7 @@ mod tests {
     }
 
     fn is_summary_empty(mut pool: EffectPool) -> bool {
-        pool.flush(Instant::now(), Timestamp(0));
+        pool.flush(Instant::now()..Instant::now(), Timestamp(0));
         pool.summary.take() == RunSummary::default()
     }
 
@@ -378,6 +396,23 @@ mod tests {
             }
             assert_eq!(!is_summary_empty(pool), is_reported, "{removals:?}");
         }
+    }
+
+    #[test]
+    fn an_effect_after_the_last_verdict_is_only_a_counterpart() {
+        let (mut pool, end) = (EffectPool::new(CALL_WINDOW, Rc::default()), Instant::now());
+        let add_call = |pool: &mut EffectPool, side, time| {
+            let call = ObservedCall { request: Request::default(), answer: CallAnswer::Unanswered };
+            let unowned =
+                UnownedEffect { effect: Effect::Call(call), recording: None, interval: time..time };
+            pool.add_effect(side, unowned, &mut |_| Some(EffectState::Paired));
+        };
+        add_call(&mut pool, Side::Candidate, end);
+        let deadline = pool.find_pairing_deadline().unwrap();
+        assert_eq!(deadline, end + MAX_JOB_OFFSET);
+        (0..2).for_each(|_| add_call(&mut pool, Side::Control, deadline));
+        pool.flush(end..deadline, Timestamp(0));
+        assert_eq!(pool.summary.take(), RunSummary::default());
     }
 
     #[test]

@@ -32,6 +32,8 @@ struct Window {
     /// When it was in flight in production.
     recorded: Range<Timestamp>,
     is_write: bool,
+    /// Whether both sides made a call for it that production did not make.
+    has_extra_call: bool,
     sent_at: Instant,
     answered_at: Option<Instant>,
     values: Values,
@@ -92,6 +94,7 @@ impl Windows {
             recorded,
             is_write,
             sent_at,
+            has_extra_call: false,
             answered_at: None,
             values,
             contentions,
@@ -120,24 +123,43 @@ impl Windows {
         contentions
     }
 
+    /// Records that both sides made a call for it that production did not make.
+    pub fn record_extra_call(&mut self, id: WindowId) {
+        self.open.entry(id).and_modify(|window| window.has_extra_call = true);
+    }
+
     /// Whether the replay has not kept production's order between a read and a write of another
     /// route with which it shares a rare value.
     pub fn is_reordered(&self, id: WindowId) -> bool {
-        let Some(own) = self.open.get(&id).filter(|own| !own.is_write) else { return false };
-        let neighbors = || self.closed.iter().chain(self.open.values().take(MAX_NEIGHBOR_COUNT));
         let is_overtaken = |first: &Window, second: &Window| {
             first.recorded.end < second.recorded.start
                 && first.answered_at.is_none_or(|answered_at| answered_at > second.sent_at)
         };
+        self.has_linked_neighbor(id, |own, other| {
+            !own.is_write
+                && other.is_write
+                && other.route != own.route
+                && (is_overtaken(other, own) || is_overtaken(own, other))
+        })
+    }
+
+    /// Whether both sides made an extra call for a request of its route with which it shares a rare value.
+    pub fn has_repeated_call(&self, id: WindowId) -> bool {
+        self.has_linked_neighbor(id, |own, other| {
+            other.has_extra_call && !own.has_extra_call && other.route == own.route
+        })
+    }
+
+    fn has_linked_neighbor(&self, id: WindowId, test: impl Fn(&Window, &Window) -> bool) -> bool {
+        let Some(own) = self.open.get(&id) else { return false };
+        let neighbors = || self.closed.iter().chain(self.open.values().take(MAX_NEIGHBOR_COUNT));
         let is_rare = |hash| {
             let holders = neighbors().filter(|window| window.values.contains(hash));
             foldhash::HashSet::from_iter(holders.map(|window| window.session)).len()
                 <= MAX_HOLDER_COUNT
         };
         neighbors().any(|other| {
-            other.is_write
-                && other.route != own.route
-                && (is_overtaken(other, own) || is_overtaken(own, other))
+            test(own, other)
                 && own.values.iter().any(|hash| other.values.contains(hash) && is_rare(hash))
         })
     }

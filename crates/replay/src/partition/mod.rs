@@ -223,7 +223,7 @@ impl Partition {
                     for environment in self.generations.get_ready_environments() {
                         environment.collect_statistics().await?;
                         if cursor == last_timestamp {
-                            environment.flush_effects();
+                            environment.flush_effects().await;
                         }
                     }
                     collected_at = Some(Instant::now());

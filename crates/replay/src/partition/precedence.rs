@@ -7,7 +7,7 @@ use super::Partition;
 use super::settlement::{ComparedRequest, Settlement};
 use super::triage::{Need, Suspect};
 use crate::concurrent::{
-    Contention, EffectState, ScreenedRequest, take_lacking_side, take_racing_side,
+    Contention, EffectState, ScreenedRequest, get_other_side, take_lacking_side, take_racing_side,
 };
 use crate::exclusive::LaneResult;
 use crate::routes::{hash_rows, list_targets};
@@ -318,6 +318,9 @@ impl Partition {
         let verdict = self.get_final_verdict(&reexecution);
         let are_sides_equal = verdict == VerdictKind::Match && reexecution.are_sides_equal();
         let mut lone_side = reexecution.find_unreproduced_side(comparator, &screened.screening);
+        if lone_side == screened.deduplicating_side {
+            lone_side = lone_side.map(get_other_side);
+        }
         let lacks_other_rows = stage == Stage::Session
             && self.context.run.spec.database.is_some()
             && !screened.follows_late_work

@@ -1,0 +1,9 @@
+# A job's last run before the end of a replay was reported (FLUSH-1)
+
+- **Found by:** a case script.
+- **How it showed:** Production's own version failed the gate once, at a load average above 200, with one `unowned_write` of
+  a periodic job.
+- **Cause:** Inferred: the partition ended between the two sides' runs of the job, and reported the first at once.
+- **Fix:** It waits up to 2 s for the counterpart of an unexplained effect, and reports nothing that is new in that time.
+- **Test:** `an_effect_after_the_last_verdict_is_only_a_counterpart`, and
+  `tests/cases/reviews/background_no_op_removal_fails_gate.py`
