@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use shadowtee_capture::{RowChange, Timestamp};
 use shadowtee_database::SequenceValues;
-use shadowtee_diff::{RowPatch, RowPatches, format_table_name};
+use shadowtee_diff::{Round, RowPatch, RowPatches, format_table_name};
+
+use crate::exclusive::Subject;
+use crate::values::{Values, Words};
 
 /// A session with more current patches is replayed from its start instead.
 const MAX_PATCH_COUNT: usize = 256;
@@ -22,6 +25,30 @@ pub(crate) struct Patches {
 
 fn is_same_value(left: &RowPatch, right: &RowPatch) -> bool {
     (&left.key, &left.table) == (&right.key, &right.table)
+}
+
+/// Whether `inserts` share a value with the candidate's other output in `round` that production's lacks,
+/// so that a later request would not find them. `keys` are production's and the control's.
+pub(crate) fn has_sandbox_value(
+    inserts: &[RowChange],
+    round: &Round,
+    subject: &Subject,
+    keys: &[(String, String)],
+) -> bool {
+    if inserts.is_empty() {
+        return false;
+    }
+    let [mut inserted, mut written, mut generated_keys] = <[Values; 3]>::default();
+    inserted.add_rows(inserts.iter());
+    let is_other = |row: &&RowChange| inserts.iter().all(|it| it.table.name != row.table.name);
+    written.add_rows(round.candidate.list_rows().filter(is_other));
+    written.add_response(round.candidate.outcome.response(), Words::Identifiers);
+    let keys = keys.iter().filter(|keys| keys.0 != keys.1).map(|keys| keys.1.as_bytes());
+    generated_keys.add_texts(keys, Words::Identifiers);
+    let mut shared = subject.list_values();
+    shared.add_rows(round.get_reference().1.list_rows());
+    inserted.intersects(&generated_keys)
+        || inserted.iter().any(|hash| written.contains(hash) && !shared.contains(hash))
 }
 
 impl Patches {
@@ -59,9 +86,9 @@ impl Patches {
         self.inserts.retain(|entry| entry.0 != committed_at);
     }
 
-    /// Call it when the candidate may have changed or deleted one of those rows.
-    pub fn remove_inserts(&mut self) {
-        self.inserts.clear();
+    /// Call it when the candidate may have changed or deleted one of those rows. Returns whether it had any.
+    pub fn remove_inserts(&mut self) -> bool {
+        !std::mem::take(&mut self.inserts).is_empty()
     }
 
     /// Returns the rows that only the candidate had inserted by `time`.

@@ -94,7 +94,7 @@ impl Values {
         self.add_texts(values.chain(texts), words);
     }
 
-    fn add_texts<'a>(&mut self, texts: impl Iterator<Item = &'a [u8]>, words: Words) {
+    pub fn add_texts<'a>(&mut self, texts: impl Iterator<Item = &'a [u8]>, words: Words) {
         let max_count = self.0.len() + MAX_VALUE_COUNT;
         for text in texts {
             let text =

@@ -234,7 +234,14 @@ pub(crate) fn take_lacking_side(
     let expected = Vec::from_iter(effects.filter(|it| it.is_expected_write(round, comparator)));
     let effect =
         expected.iter().find(|it| !it.rows.iter().any(|row| counted_rows.contains(row)))?;
+    // A faster route may rightly have written the row first.
+    let has_other_writer = |Contention { effect: other, .. }: &Contention| {
+        other.side != effect.side
+            && other.rows.iter().any(|row| effect.rows.contains(row))
+            && other.active_routes.iter().filter(|entry| entry.1).count() > 1
+    };
     let is_counted = expected.iter().all(|other| other.side == effect.side)
+        && !contentions.iter().any(has_other_writer)
         && counted_rows.len() < MAX_COUNTED_ROW_COUNT;
     is_counted.then(|| {
         counted_rows.extend(&effect.rows);
@@ -260,6 +267,13 @@ impl Contention {
             && self.is_linked
             && self.lateness.is_zero()
             && linked_routes.all(|entry| entry.0 == route)
+    }
+
+    /// Whether the effect is unpaired, and shares no rare value with a request in progress, such as this one.
+    pub fn is_unlinked(&self) -> bool {
+        self.effect.state.get() == EffectState::Unpaired
+            && self.lateness.is_zero()
+            && !self.effect.has_linked_route()
     }
 
     /// Whether the effect shares a rare value with this request, and with none that was in progress.

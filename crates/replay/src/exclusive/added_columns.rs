@@ -4,7 +4,7 @@
 //! shows whether a result depends on them.
 
 use foldhash::HashMap;
-use shadowtee_capture::{ColumnValue, RowChange};
+use shadowtee_capture::{ColumnValue, RowChange, RowOperation};
 use shadowtee_diff::RowPatch;
 
 use crate::background::hash_value;
@@ -23,6 +23,7 @@ pub(crate) struct AddedColumns(HashMap<u64, [Vec<RowPatch>; SAMPLE_COUNT]>);
 
 /// A row that production changed in a way for which the candidate writes such a column.
 pub(super) struct IncompleteRow {
+    pub is_insert: bool,
     shape: u64,
     key: Vec<ColumnValue>,
     values: Values,
@@ -78,7 +79,12 @@ impl AddedColumns {
         });
         let mut values = Values::default();
         values.add_rows([row].into_iter());
-        Some(IncompleteRow { shape, key: key.collect::<Option<_>>()?, values })
+        Some(IncompleteRow {
+            is_insert: row.operation == RowOperation::Insert,
+            shape,
+            key: key.collect::<Option<_>>()?,
+            values,
+        })
     }
 
     /// Returns sets of substitute values for the `rows` that share the most of `values`. Among equals,

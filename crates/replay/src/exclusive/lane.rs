@@ -20,14 +20,13 @@ use super::Subject;
 use super::added_columns::{IncompleteRow, MAX_INCOMPLETE_ROW_COUNT};
 use super::change_window::{ChangeWindow, State};
 use super::executor::{Execution, Executor, RoundOptions, SuspendedWrites, UndoableSide};
-use super::omitted_tables::OmittedTables;
+use super::omitted_tables::{OmittedTables, OmittedValues};
 use super::state_search::{Attempt, RowEvidence, StateRange, StateSearch};
 use crate::ReplayError;
 use crate::context::RunContext;
 use crate::instance::store::{MAX_WRITE_ATTEMPT_COUNT, PostgresqlStore, Store, StoreError};
-use crate::patches::Patches;
+use crate::patches::{Patches, has_sandbox_value};
 use crate::routes::add_wait_margin;
-use crate::values::Words;
 
 const MAX_ROUND_COUNT: usize = 64;
 /// A change log that has not advanced for this long is not waited for.
@@ -79,6 +78,7 @@ pub(crate) struct Lane {
     window: ChangeWindow,
     /// Those that were known when it started.
     omitted_tables: OmittedTables,
+    omitted_values: OmittedValues,
     /// When `window` last grew, or was long enough.
     advanced_at: Instant,
     /// Whether the last request had no state only because the change log was behind or had ended.
@@ -115,6 +115,7 @@ impl Lane {
             executor,
             window: ChangeWindow::new(generation.timestamp),
             omitted_tables: context.routes.borrow().omitted_tables.clone(),
+            omitted_values: OmittedValues::default(),
             advanced_at: Instant::now(),
             is_stalled: false,
             has_sent_request: false,
@@ -169,6 +170,12 @@ impl Lane {
             return Ok(None);
         }
         let Some(range) = self.load_states(subject).await? else { return Ok(None) };
+        if !self.omitted_tables.is_empty() {
+            if self.omitted_values.intersects(&subject.list_values()) {
+                return Ok(None);
+            }
+            self.context.routes.borrow_mut().get_mut(subject.route).has_unlogged_access = true;
+        }
         if std::mem::take(&mut self.has_stale_memory) {
             self.executor.restart_services().await?;
         }
@@ -213,7 +220,7 @@ impl Lane {
                 measuring = Measuring::Never;
                 continue;
             }
-            self.test_added_columns(subject, patches, (state, time), &mut reexecution).await?;
+            self.test_uncertain_values(subject, patches, (state, time), &mut reexecution).await?;
             let round = reexecution.get_deciding_round();
             let (rows, keys) = self.find_own_transactions(subject, round, state);
             let committed_at = match rows {
@@ -225,6 +232,8 @@ impl Lane {
                 _ => self.window.get_timestamp(state),
             };
             let patches = self.context.comparator.list_row_patches(round, &keys);
+            let patches =
+                patches.filter(|it| !has_sandbox_value(&it.inserts, round, subject, &keys));
             let sequences = match patches.as_ref().is_some_and(|it| !it.inserts.is_empty()) {
                 true => self.executor.read_sequences().await?,
                 false => SequenceValues::new(),
@@ -247,8 +256,9 @@ impl Lane {
         }
     }
 
-    /// Keeps `reexecution` from deciding if the candidate's result depends on a value that the lane lacks.
-    async fn test_added_columns(
+    /// Keeps `reexecution` from deciding if the candidate's result depends on a value that another
+    /// session may have written: in a new column, or in a row that only the candidate has.
+    async fn test_uncertain_values(
         &mut self,
         subject: &Subject,
         patches: &Patches,
@@ -256,20 +266,24 @@ impl Lane {
         reexecution: &mut Reexecution,
     ) -> Result<(), ReplayError> {
         let context = self.context.clone();
-        if context.routes.borrow().added_columns.is_empty()
-            || !reexecution.contradicts_screening(&context.comparator)
-        {
+        if !reexecution.contradicts_screening(&context.comparator) {
             return Ok(());
         }
-        let mut values = subject.request_values.clone();
-        values.add_response(
-            subject.production.capture.exchange.outcome.response(),
-            Words::Identifiers,
-        );
-        let recent_rows = self.list_incomplete_rows(inputs.0);
-        let rows = recent_rows.iter().chain(&self.incomplete_rows);
-        let sets = context.routes.borrow().added_columns.list_substitutes(rows, &values);
-        let mut is_changed_by = async |substitutes| {
+        let (recent_rows, values) = (self.list_incomplete_rows(inputs.0), subject.list_values());
+        let mut column_patches = patches.clone();
+        let mut trials = Vec::from_iter(column_patches.remove_inserts().then_some((
+            Vec::new(),
+            &column_patches,
+            true,
+        )));
+        for is_insert in [true, false] {
+            let rows = recent_rows.iter().chain(&self.incomplete_rows);
+            let rows = rows.filter(|row| row.is_insert == is_insert);
+            let sets = context.routes.borrow().added_columns.list_substitutes(rows, &values);
+            let sets = sets.into_iter().filter(|set| !set.is_empty());
+            trials.extend(sets.map(|substitutes| (substitutes, patches, is_insert)));
+        }
+        let mut is_changed_by = async |substitutes, patches: &Patches| {
             (self.substitutes, self.input_id) = (substitutes, self.input_id + 1);
             let execution =
                 self.execute_round(subject, patches, inputs, Repetition::default()).await?;
@@ -277,10 +291,16 @@ impl Lane {
                 |it: Execution| reexecution.is_changed_in(&context.comparator, &it.round);
             Ok::<_, ReplayError>(execution.is_some_and(is_changed))
         };
-        for substitutes in sets.into_iter().filter(|set| !set.is_empty()) {
-            // A random value changes without any substitute.
-            if is_changed_by(substitutes).await? && !is_changed_by(Vec::new()).await? {
+        for (substitutes, trial_patches, is_insert) in trials {
+            // A random value changes without any trial.
+            if is_changed_by(substitutes, trial_patches).await?
+                && !is_changed_by(Vec::new(), patches).await?
+            {
                 reexecution.record_unequal_state(&context.comparator);
+                // The concurrent replay can match without an update, and then shows nothing.
+                if !is_insert {
+                    reexecution.withhold_verdict(InconclusiveReason::State);
+                }
                 break;
             }
         }
@@ -291,6 +311,7 @@ impl Lane {
     fn list_incomplete_rows(&self, state: State) -> Vec<IncompleteRow> {
         let added_columns = &self.context.routes.borrow().added_columns;
         let transactions = self.window.list_transactions(self.window.first_state()..state).rev();
+        let transactions = transactions.take_while(|_| !added_columns.is_empty());
         let changes = transactions.flat_map(|(_, transaction)| &transaction.changes);
         let rows = changes.filter_map(|change| added_columns.describe_row(&change.row));
         rows.take(MAX_INCOMPLETE_ROW_COUNT).collect()
@@ -398,7 +419,7 @@ impl Lane {
                 false => STALL_TIMEOUT,
             };
             if let Ok(mut batch) = batch {
-                self.omitted_tables.remove_changes(&mut batch.transactions);
+                self.omitted_values.remove_changes(&self.omitted_tables, &mut batch.transactions);
                 self.window.add_batch(batch);
             }
             if has_transactions || self.window.complete_through() > complete_through {

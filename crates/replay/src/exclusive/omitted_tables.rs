@@ -8,6 +8,9 @@ use shadowtee_capture::TableSchema;
 use shadowtee_database::LoggedTransaction;
 
 use crate::instance::store::PostgresqlStore;
+use crate::values::{ValueHash, Values};
+
+const MAX_VALUE_COUNT: usize = 1 << 18;
 
 /// Each by its schema and name.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -51,15 +54,38 @@ impl OmittedTables {
         self.0.extend(other.0);
     }
 
-    pub fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
     pub(super) fn contains(&self, table: &TableSchema) -> bool {
         self.0.iter().any(|name| is_table(name, table))
     }
+}
 
-    pub(super) fn remove_changes(&self, transactions: &mut [LoggedTransaction]) {
-        retain_changes(transactions, |table| !self.contains(table));
+/// The identifiers in the latest changes that a lane has omitted, in a newer and an older half.
+#[derive(Default)]
+pub(super) struct OmittedValues([foldhash::HashSet<ValueHash>; 2]);
+
+impl OmittedValues {
+    pub fn remove_changes(
+        &mut self,
+        tables: &OmittedTables,
+        transactions: &mut [LoggedTransaction],
+    ) {
+        let rows = transactions.iter().flat_map(|it| &it.changes).map(|change| &change.row);
+        for row in rows.filter(|row| tables.contains(&row.table)) {
+            if self.0[0].len() >= MAX_VALUE_COUNT {
+                self.0[1] = std::mem::take(&mut self.0[0]);
+            }
+            let mut values = Values::default();
+            values.add_rows([row].into_iter());
+            self.0[0].extend(values.iter());
+        }
+        retain_changes(transactions, |table| !tables.contains(table));
+    }
+
+    pub fn intersects(&self, values: &Values) -> bool {
+        values.iter().any(|hash| self.0.iter().any(|hashes| hashes.contains(&hash)))
     }
 }

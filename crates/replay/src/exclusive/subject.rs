@@ -134,6 +134,14 @@ impl Subject {
         Ok(())
     }
 
+    /// Returns the identifiers in the request and in production's response.
+    pub fn list_values(&self) -> Values {
+        let mut values = self.request_values.clone();
+        values
+            .add_response(self.production.capture.exchange.outcome.response(), Words::Identifiers);
+        values
+    }
+
     /// When production received it.
     pub fn get_start(&self) -> Timestamp {
         self.get_end() - self.production.capture.latency

@@ -237,7 +237,6 @@ impl Partition {
                 let session = &screened.session;
                 // Where the concurrent replay lacked production's state, so would a session replay.
                 suspect.lacks_own_rows = session.has_unpatched_rows.get()
-                    || !screened.is_first && !context.routes.borrow().omitted_tables.is_empty()
                     || session.has_rejected_rows.get() && screened.screening.is_reproduced();
                 if let Some(time) = suspect.provisional_commit.take() {
                     session.patches.borrow_mut().remove_commit(time);

@@ -18,13 +18,15 @@ fn has_target(result: &Reexecution, contention: &Contention) -> bool {
     effects.flat_map(list_targets).any(|target| contention.effect.targets.contains(&target))
 }
 
-/// Iterates over the differing effects of both sides that name `screened`, and that its lane lacks.
+/// Iterates over the differing effects of both sides that the lane of `screened` lacks. They name
+/// it, or else no request while it took another path than production.
 fn list_unreached<'a>(
     screened: &'a ScreenedRequest,
     lane_result: &'a Reexecution,
 ) -> impl Iterator<Item = &'a Contention> {
     screened.contentions.iter().filter(|found| {
-        found.is_only_link(screened.route)
+        (found.is_only_link(screened.route)
+            || found.is_unlinked() && !screened.screening.is_reproduced())
             && !found.effect.is_surplus()
             && !has_target(lane_result, found)
     })
@@ -245,6 +247,13 @@ impl Partition {
             {
                 return self.settle_screened(suspect, None);
             }
+            // The request had production's status where it had other sessions' rows to write to.
+            VerdictKind::Mismatch
+                if need != Need::Suspicion
+                    && self.lacks_written_row(&suspect.screened, &result) =>
+            {
+                return self.settle_screened(suspect, None);
+            }
             // Its first pass had other sessions' memory without their rows, and it was a suspect only
             // for noise that has been measured since.
             VerdictKind::Inconclusive(InconclusiveReason::Nondeterministic)
@@ -262,12 +271,29 @@ impl Partition {
         self.settle_reexecuted(suspect, need, result, Stage::Session);
     }
 
+    /// Whether only the candidate refuses a write for which the control finds no row in a session replay,
+    /// although that has the inputs of the concurrent replay.
+    fn lacks_written_row(&self, screened: &ScreenedRequest, result: &Reexecution) -> bool {
+        let round = result.get_deciding_round();
+        let [status, expected] = [&round.candidate, round.get_reference().1]
+            .map(|side| side.outcome.response().map(|response| response.status));
+        self.context.routes.borrow().has_paired_effect
+            && self.context.run.spec.database.is_some()
+            && screened.may_write()
+            && screened.slow_calls.is_empty()
+            && !(screened.needs_other_signature || screened.is_overtaken_by_retry)
+            && !round.has_reference_rows()
+            && status != expected
+    }
+
     /// Call it for a request whose effects are not compared.
     pub(super) fn excuse_possible_effects(&self, screened: &ScreenedRequest) {
         let mut routes = self.context.routes.borrow_mut();
-        let history = routes.get_mut(screened.route);
-        let contentions = screened.contentions.iter();
-        contentions.filter(|it| it.is_write || it.is_related(history)).for_each(Contention::excuse);
+        let (is_known, history) = (routes.is_known(screened.route), routes.get_mut(screened.route));
+        let may_own = |it: &&Contention| {
+            it.is_write || it.is_related(history) || !is_known && it.lateness.is_zero()
+        };
+        screened.contentions.iter().filter(may_own).for_each(Contention::excuse);
     }
 
     /// Settles a request with the result of the concurrent replay: a match, unless there is a `reason`.
