@@ -88,6 +88,7 @@ An empty cell means that no test shows what is open.
 |---|---|---|
 | AUDIT-5, in part | A lane's mismatch on another session's new column stands until the partition has executed one write of that column, or if the row is not among the last 16,384 of its kind. |  |
 | B2, in part | A lane lacks an update or delete that only the candidate made, and other sessions' inserts of that kind. Its mismatch stands if the concurrent replay did not reproduce production. |  |
+| PATCH-2, in part | A lane restores a session's own candidate-only row although another session has deleted it. A suspect that reads it is `state`. | `reviews/stale_candidate_insert.py` |
 | PATCH-4 | A lane outdates a cache with a monotonic expiry, and since the fix of AUDIT-7 that is `not_reproduced` if a call shows it. | `reviews/expiring_cache_fails_gate.py` |
 | PATCH-7 | From the change log's end until the next generation, sampled matches are `state`, which fails a short run's coverage. | `reviews/new_partition_fails_own_version.py` |
 | AUDIT-10, in part | `reorder_window` lets a request overlap an earlier write, and only the slower side sees the row. The sign test exempts only a read that shares a rare value with that write. |  |
