@@ -38,7 +38,9 @@ mod walk;
 mod write;
 
 pub use body::{DecodeError, Format};
-pub use channel::{RowPatch, RowPatches, UNACCEPTED_ENCODING, format_table_name, get_idempotency_key};
+pub use channel::{
+    RowPatch, RowPatches, UNACCEPTED_ENCODING, format_table_name, get_idempotency_key,
+};
 pub use comparator::{Comparator, RunTraits};
 pub use decision::Repetition;
 pub use document::{Document, compare_documents};
