@@ -1,8 +1,9 @@
 //! The content of one key, and the commands that create it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use indexmap::{IndexMap, IndexSet};
 use redis::Pipeline;
 use serde::{Deserialize, Serialize};
 
@@ -29,12 +30,12 @@ pub struct Entry {
 pub enum Value {
     /// A string, which includes bitmaps and HyperLogLogs.
     String(Bytes),
-    /// The value of each field.
-    Hash(BTreeMap<Bytes, Bytes>),
+    /// The value of each field, in the server's order. For a small hash, that is the insertion order.
+    Hash(IndexMap<Bytes, Bytes>),
     /// The elements, from the left.
     List(Vec<Bytes>),
-    /// The members.
-    Set(BTreeSet<Bytes>),
+    /// The members, in the server's order.
+    Set(IndexSet<Bytes>),
     /// The score of each member.
     SortedSet(BTreeMap<Bytes, f64>),
     /// A stream.

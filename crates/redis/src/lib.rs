@@ -19,7 +19,7 @@ pub use crate::entry::{Entry, Key, Stream, Value};
 pub use crate::file::{SnapshotFile, SnapshotWriter};
 pub use crate::reader::{ExpirySource, KeyReader, MAX_ENTRY_BYTES, RateLimiter, Unreadable};
 pub use crate::server::{ShadowRedis, find_program, read_info_field};
-pub use crate::stream::{Command, CommandBatch, CommandStream, Removal};
+pub use crate::stream::{Command, CommandBatch, CommandStream, WriteOutcome};
 
 /// A failure of a snapshot file or of a server. It contains no key and no value.
 #[derive(Debug, thiserror::Error)]

@@ -1,4 +1,4 @@
-//! What the replication stream lacks, read with `MONITOR`: reads, removals that found nothing, and each
+//! What the replication stream lacks, read with `MONITOR`: reads, writes that found nothing, and each
 //! time to live as it was given.
 //!
 //! Two sides execute a request at slightly different times, so their absolute expiry times differ
@@ -13,10 +13,14 @@ use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::net::UnixStream;
 
 use crate::stream::{BARRIER_MARKER, send_command, to_stream_error};
-use crate::{Command, Removal, Result};
+use crate::{Command, Result, WriteOutcome};
 
 static ARGUMENT_PATTERN: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r#""(?:[^"\\]|\\.)*""#).expect("the pattern is valid"));
+
+/// The conditional writes that are replicated under their own names. `SET` and `ZADD` need `XX`.
+const CONDITIONAL_WRITE_NAMES: &str = "del hdel linsert lpushx lrem lset ltrim persist rpushx set \
+    smove srem unlink xdel xtrim zadd zrem zremrangebylex zremrangebyrank zremrangebyscore";
 
 /// About when a command makes its key expire, and its time to live if that was relative.
 type Expiry = (u64, Option<u64>);
@@ -27,7 +31,7 @@ pub(crate) struct Activity {
     pub has_access: bool,
     /// By database and key. The server ignored some of them, such as a `SET` with `NX`.
     expiries: HashMap<(u8, Bytes), Vec<Expiry>>,
-    removals: Vec<Command>,
+    conditional_writes: Vec<Command>,
 }
 
 /// Returns the bytes of an argument that `MONITOR` has quoted.
@@ -52,6 +56,77 @@ fn unquote_argument(text: &str) -> Bytes {
     std::iter::from_fn(read_byte).collect()
 }
 
+fn is_option(argument: &str, option: &str) -> bool {
+    argument.trim_matches('"').eq_ignore_ascii_case(option)
+}
+
+/// Returns the expiry that the command `name` sets. `arguments` are quoted, and follow the key.
+fn parse_expiry(name: &str, arguments: &[&str], now_ms: u64) -> Option<Expiry> {
+    let mut arguments = arguments.iter();
+    let option = match name {
+        "expire" | "hexpire" | "setex" => "ex",
+        "hpexpire" | "pexpire" | "psetex" => "px",
+        "expireat" | "hexpireat" => "exat",
+        "hpexpireat" | "pexpireat" => "pxat",
+        "set" | "getex" | "hgetex" | "hsetex" => {
+            let options = arguments.by_ref().skip(usize::from(name == "set"));
+            options.take_while(|argument| !is_option(argument, "fields")).find_map(|argument| {
+                ["ex", "px", "exat", "pxat"].into_iter().find(|option| is_option(argument, option))
+            })?
+        }
+        _ => return None,
+    };
+    let number: i64 = arguments.next()?.trim_matches('"').parse().ok()?;
+    let unit_ms = if option.starts_with('e') { 1000 } else { 1 };
+    let number_ms = u64::try_from(number).unwrap_or(0).saturating_mul(unit_ms);
+    Some(match option.ends_with("at") {
+        true => (number_ms, None),
+        false => (now_ms.saturating_add(number_ms), Some(number_ms)),
+    })
+}
+
+/// Returns the command `name` as the server would replicate it, if it changes only what exists. Its
+/// `arguments` are quoted. Pops are excluded, because idle workers poll their queues with them.
+fn parse_conditional_write(
+    name: &str,
+    arguments: &[&str],
+    expiry: Option<Expiry>,
+    now_ms: u64,
+) -> Option<Command> {
+    let has_option = |start: usize, count: usize, option: &str| {
+        arguments.iter().skip(start).take(count).any(|argument| is_option(argument, option))
+    };
+    let is_expire = matches!(name, "expire" | "expireat" | "getex" | "pexpire" | "pexpireat");
+    let (name, kept_count, expiry_arguments) = match (name, expiry) {
+        (_, Some((time, _))) if is_expire && time <= now_ms => ("unlink", 1, vec![]),
+        (_, Some((time, _))) if is_expire => ("pexpireat", 1, vec![time.to_string()]),
+        ("getdel", _) => ("del", 1, vec![]),
+        ("getex", _) if has_option(1, 1, "persist") => ("persist", 1, vec![]),
+        ("set", _) if !has_option(2, usize::MAX, "xx") => return None,
+        ("set", Some((time, _))) => (name, 2, vec!["PXAT".into(), time.to_string()]),
+        ("zadd", _) if !has_option(1, 4, "xx") => return None,
+        _ if CONDITIONAL_WRITE_NAMES.split(' ').any(|known| known == name) => {
+            (name, usize::MAX, vec![])
+        }
+        _ => return None,
+    };
+    let ttl_ms = expiry.filter(|_| !expiry_arguments.is_empty()).and_then(|expiry| expiry.1);
+    let arguments = arguments.iter().copied().take(kept_count).map(unquote_argument);
+    let arguments = arguments.chain(expiry_arguments.into_iter().map(Bytes::from)).collect();
+    Some(Command { name: name.into(), arguments, ttl_ms, ..Command::default() })
+}
+
+/// Returns `command` without the arguments that can differ between `MONITOR` and the replication stream.
+fn strip_rewritten_arguments(command: &Command) -> Command {
+    let mut command = command.clone();
+    match command.name.as_str() {
+        "pexpireat" | "xtrim" => command.arguments.truncate(1),
+        "set" => command.arguments.truncate(2),
+        _ => {}
+    }
+    command
+}
+
 impl Activity {
     /// `line` is like `+1700000000.000123 [0 127.0.0.1:5000] "expire" "key" "60"`.
     fn add_line(&mut self, line: &str) -> Option<()> {
@@ -63,41 +138,16 @@ impl Activity {
             command.split_once("\" ").filter(|_| !address.starts_with("unix:"))?;
         let name = name.to_ascii_lowercase();
         self.has_access |= !matches!(&*name, "auth" | "client" | "hello" | "info" | "select");
-        let mut arguments = ARGUMENT_PATTERN.find_iter(arguments).map(|found| found.as_str());
+        let arguments = Vec::from_iter(ARGUMENT_PATTERN.find_iter(arguments).map(|it| it.as_str()));
         let database_index = database_index.parse().ok()?;
-        let (key, option) = match &*name {
-            "del" | "hdel" | "srem" | "unlink" | "zrem" => {
-                let arguments = arguments.map(unquote_argument).collect();
-                self.removals.push(Command {
-                    database_index,
-                    name,
-                    arguments,
-                    ..Command::default()
-                });
-                return Some(());
-            }
-            "expire" | "hexpire" | "setex" => (arguments.next()?, "ex".into()),
-            "hpexpire" | "pexpire" | "psetex" => (arguments.next()?, "px".into()),
-            "expireat" | "hexpireat" => (arguments.next()?, "exat".into()),
-            "hpexpireat" | "pexpireat" => (arguments.next()?, "pxat".into()),
-            "set" | "getex" | "hgetex" | "hsetex" => {
-                let key = arguments.next()?;
-                let options = arguments.by_ref().skip(usize::from(name == "set"));
-                let mut options = options
-                    .map(|option| option.trim_matches('"').to_ascii_lowercase())
-                    .take_while(|option| option != "fields");
-                (key, options.find(|option| matches!(&**option, "ex" | "px" | "exat" | "pxat"))?)
-            }
-            _ => return None,
-        };
-        let number: u64 = arguments.next()?.trim_matches('"').parse().ok()?;
-        let number_ms = number.saturating_mul(if option.starts_with('e') { 1000 } else { 1 });
         let now_ms = (seconds.parse::<f64>().ok()? * 1000.0) as u64;
-        let expiry = match option.ends_with("at") {
-            true => (number_ms, None),
-            false => (now_ms.saturating_add(number_ms), Some(number_ms)),
-        };
-        self.expiries.entry((database_index, unquote_argument(key))).or_default().push(expiry);
+        let (key, options) = arguments.split_first()?;
+        let expiry = parse_expiry(&name, options, now_ms);
+        if let Some(expiry) = expiry {
+            self.expiries.entry((database_index, unquote_argument(key))).or_default().push(expiry);
+        }
+        let command = parse_conditional_write(&name, &arguments, expiry, now_ms)?;
+        self.conditional_writes.push(Command { database_index, ..command });
         Some(())
     }
 
@@ -113,19 +163,22 @@ impl Activity {
         expiries.remove(index).1
     }
 
-    /// Marks the replicated `commands` that a client sent as removals, and appends the other removals.
-    pub fn add_removals(&self, commands: &mut Vec<Command>) {
-        let mut counts = HashMap::<&Command, usize>::new();
-        self.removals.iter().for_each(|removal| *counts.entry(removal).or_default() += 1);
-        let mut take_removal = |command: &Command| {
-            let (&removal, &count) = counts.get_key_value(command).filter(|entry| *entry.1 > 0)?;
-            counts.insert(removal, count - 1)
+    /// Marks the replicated `commands` that are conditional writes, and appends those that found nothing.
+    pub fn add_conditional_writes(&self, commands: &mut Vec<Command>) {
+        let mut counts = HashMap::<Command, usize>::new();
+        for write in &self.conditional_writes {
+            *counts.entry(strip_rewritten_arguments(write)).or_default() += 1;
+        }
+        let mut take_write = |command: &Command| {
+            let count = counts.get_mut(&strip_rewritten_arguments(command))?;
+            count.checked_sub(1).map(|remaining_count| *count = remaining_count)
         };
         for command in &mut *commands {
-            command.removal = take_removal(command).map(|_| Removal::Applied);
+            command.outcome = take_write(command).map(|()| WriteOutcome::Applied);
         }
-        let no_ops = self.removals.iter().filter(|removal| take_removal(removal).is_some());
-        commands.extend(no_ops.map(|it| Command { removal: Some(Removal::NoOp), ..it.clone() }));
+        let no_ops = self.conditional_writes.iter().filter(|write| take_write(write).is_some());
+        commands
+            .extend(no_ops.map(|it| Command { outcome: Some(WriteOutcome::NoOp), ..it.clone() }));
     }
 }
 

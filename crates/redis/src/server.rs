@@ -27,6 +27,10 @@ const DATA_PATH: &str = "/redis/data";
 const CONFIG_PATH: &str = "/redis/redis.conf";
 const CERTIFICATE_PATH: &str = "/redis/server.crt";
 const KEY_PATH: &str = "/redis/server.key";
+/// Redis and Valkey derive their hash seed from this file's first bytes. With a constant seed, all copies
+/// have one order in `SCAN`, `SMEMBERS` and `HGETALL`. OpenSSL uses `getrandom(2)` instead.
+const SEED_PATH: &str = "/dev/urandom";
+const SEED: [u8; 64] = [1; 64];
 const SOCKET_NAME: &str = "socket";
 const STARTUP_TIMEOUT: Duration = Duration::from_mins(1);
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -116,7 +120,7 @@ fn describe_process(
         format!("user {ADMIN_USER} on nopass allkeys allchannels allcommands"),
         format!("port {}", if config.tls { 0 } else { address.port() }),
     ]);
-    let mut files = Vec::new();
+    let mut files = vec![GeneratedFile::new(SEED_PATH, SEED)];
     if config.tls {
         let certificate = sandbox.issue_database_certificate()?;
         files.push(GeneratedFile::new(CERTIFICATE_PATH, certificate.certificate_pem));

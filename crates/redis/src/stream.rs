@@ -33,13 +33,13 @@ pub struct Command {
     pub arguments: Vec<Bytes>,
     /// The time to live that the client gave, if the command sets an expiry and that was relative.
     pub ttl_ms: Option<u64>,
-    /// Present if a client has sent it to remove keys, fields or members.
-    pub removal: Option<Removal>,
+    /// Present for a client's conditional write, which changes only what exists, as `DEL` and `EXPIRE` do.
+    pub outcome: Option<WriteOutcome>,
 }
 
-/// What a client's `DEL`, `UNLINK`, `HDEL`, `SREM` or `ZREM` has done.
+/// What a client's conditional write has done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Removal {
+pub enum WriteOutcome {
     /// The server has replicated it.
     Applied,
     /// It found nothing. Production may have what the copy lacks, so it is a write nevertheless.
@@ -104,7 +104,8 @@ fn parse_number<T: std::str::FromStr>(text: &[u8]) -> Option<T> {
 /// The result of [`CommandStream::read_commands`].
 #[derive(Debug, Default)]
 pub struct CommandBatch {
-    /// In the server's order, and then the removals that found nothing. An expiry is an `unlink` of its key.
+    /// In the server's order, and then the conditional writes that found nothing.
+    /// An expiry is an `unlink` of its key.
     pub commands: Vec<Command>,
     /// Whether a client has sent any command with an argument, a read included.
     pub has_access: bool,
@@ -195,7 +196,7 @@ impl CommandStream {
         let mut activity = self.monitor.read_until(&barrier).await?;
         let mut commands = std::mem::take(&mut self.commands);
         commands.iter_mut().for_each(|command| command.ttl_ms = activity.take_ttl(command));
-        activity.add_removals(&mut commands);
+        activity.add_conditional_writes(&mut commands);
         Ok(CommandBatch { commands, has_access: activity.has_access })
     }
 

@@ -1,4 +1,5 @@
-//! Recognizes the removals that found nothing, and that both sides make outside any request.
+//! Recognizes the removals and other conditional writes that found nothing, and that both sides make
+//! outside any request.
 //!
 //! A background job's differ in their number, and in a key that names its process. They changed nothing.
 

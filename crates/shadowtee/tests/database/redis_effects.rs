@@ -154,6 +154,21 @@ async fn an_execution_reports_its_net_changes_which_an_undo_reverts() {
             (&["HDEL hash z", "HDEL hash z z;HDEL hash z"], "hash: fields={z=null}"),
             (&["SREM set z;ZREM zset z"], "set: removed=[z]; zset: removed=[z]"),
             (&["DEL missing", "UNLINK missing;DEL missing"], "missing: type=none"),
+            (&["GETDEL missing", "EXPIRE missing -1", "EXPIREAT missing 1"], "missing: type=none"),
+            (&["EXPIRE missing 3", "GETEX missing PX 3000"], "missing: ttl_ms=3000 type=none"),
+            (&["PERSIST missing", "GETEX missing PERSIST"], "missing: ttl_ms=null type=none"),
+            (&["SET missing b EX 3 XX"], "missing: ttl_ms=3000 value=b type=none"),
+            (&["LREM missing 0 a"], "missing: arguments=[0] removed=[a] type=none"),
+            (&["LTRIM missing 0 9"], "missing: arguments=[0 9] type=none"),
+            (&["LREM list 0 z"], "list: removed=[z]"),
+            (&["LREM list 0 c", "RPUSH list c;LREM list 0 c"], "list: removed=[c]"),
+            (&["EXPIRE text 5 NX", "LTRIM list 0 9", "PERSIST hash", "LPOP missing"], ""),
+            (
+                &["EXPIRE new 5;SETEX new 60 b", "SETEX new 60 b;EXPIRE new 5 NX"],
+                "new: type=string value=b ttl_ms=60000",
+            ),
+            (&["HSET new b 1 a 2", "HSET new a 2 b 1"], "new: type=hash fields={a=2 b=1}"),
+            (&["SADD new b a", "SADD new a b"], "new: type=set added=[a b]"),
             (&["DEL missing text", "DEL missing;DEL text"], "missing: type=none; text: type=none"),
             (&["SREM missing a"], "missing: removed=[a] type=none"),
             (&["DEL new;SADD new a", "SADD new a"], "new: type=set added=[a]"),
@@ -233,6 +248,66 @@ async fn concurrent_writes_have_a_fields_time_to_live_and_removals_that_found_no
         ("DEL missing", "missing: command=del"),
     ] {
         assert_contains(&copy.execute_script(script).await, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_concurrent_conditional_write_is_reported_once_whether_or_not_its_key_exists() {
+    for program in list_server_programs() {
+        let fixture = RedisFixture::create(&program, SCRIPT, KEEP_ALL_POLICY).await;
+        let mut copy = fixture.start_copy(&fixture.create_image().await).await;
+        for (template, existing_key, expected) in [
+            ("EXPIRE {} 900", "hash", "pexpireat ttl_ms=900000"),
+            ("GETEX {} PERSIST", "text", "persist ttl_ms=null"),
+            ("GETEX {} EX 900", "text", "pexpireat ttl_ms=900000"),
+            ("SET {} b XX EX 900", "text", "set value=b ttl_ms=900000"),
+            ("SET {} c XX", "text", "set value=c arguments=[XX]"),
+            ("GETDEL {}", "text", "del"),
+            ("EXPIRE {} 0", "hash", "unlink"),
+            ("LREM {} 0 a", "list", "lrem removed=[a] arguments=[0]"),
+            ("ZADD {} XX 2 a", "zset", "zadd added=[{member=a score=2}] arguments=[XX]"),
+            ("ZREMRANGEBYSCORE {} 0 5", "zset", "zremrangebyscore arguments=[0 5]"),
+            ("XTRIM {} MAXLEN 0", "stream", "xtrim arguments=[MAXLEN 0]"),
+        ] {
+            for key in [existing_key, "missing"] {
+                let actual = copy.execute_script(&template.replace("{}", key)).await;
+                assert_eq!(actual, format!("{key}: command={expected}"), "{program:?}");
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn all_copies_iterate_over_a_hash_table_in_one_order() {
+    let lines = (0..600).map(|index| format!("SET key{index} a\nSADD set member{index}"));
+    let script = Vec::from_iter(lines).join("\n");
+    for program in list_server_programs() {
+        let fixture = RedisFixture::create(&program, &script, KEEP_ALL_POLICY).await;
+        let (image, mut replies) = (fixture.create_image().await, Vec::new());
+        for _ in 0..2 {
+            let mut copy = fixture.start_copy(&image).await;
+            for command in ["SCAN 0 COUNT 1000", "SMEMBERS set"] {
+                replies.push(run_command::<redis::Value>(&mut copy.client, command).await);
+            }
+        }
+        assert!(replies[..2] == replies[2..], "{program:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_small_hash_or_set_keeps_its_order_in_a_copy_and_after_an_undo() {
+    let [_, valkey] = list_server_programs();
+    let script = "HSET hash z 1 x 2 y 3\nSADD set z x y";
+    let fixture = RedisFixture::create(&valkey, script, KEEP_ALL_POLICY).await;
+    let mut copy = fixture.start_copy(&fixture.create_image().await).await;
+    copy.store.set_baseline().await.unwrap();
+    for _ in 0..2 {
+        for command in ["HKEYS hash", "SMEMBERS set"] {
+            let names: Vec<String> = run_command(&mut copy.client, command).await;
+            assert_eq!(names, ["z", "x", "y"], "{command}");
+        }
+        copy.execute_script("DEL hash set").await;
+        copy.store.undo_writes().await.unwrap();
     }
 }
 

@@ -2,7 +2,7 @@
 //! again before it could be read.
 
 use foldhash::HashMap;
-use shadowtee_redis::{Command, Key, RedisError, Removal};
+use shadowtee_redis::{Command, Key, RedisError, WriteOutcome};
 
 use super::contents::Contents;
 use super::parts::{Parts, build_text, describe_command, split_command};
@@ -22,7 +22,7 @@ impl ExpiryTimes {
         let keeps_ttl =
             || command.arguments.iter().skip(2).any(|it| it.eq_ignore_ascii_case(b"keepttl"));
         match command.name.as_str() {
-            _ if command.removal == Some(Removal::NoOp) => return Ok(None),
+            _ if command.outcome == Some(WriteOutcome::NoOp) => return Ok(None),
             "del" | "mset" | "persist" | "pexpireat" | "unlink" => {}
             "set" if !keeps_ttl() => {}
             _ => return Ok(None),
@@ -47,7 +47,7 @@ impl ExpiryTimes {
             let key = command.build_key(&name);
             let mut parts = describe_command(command, &arguments);
             match (command.name.as_str(), self.update(contents, command, &key)?) {
-                ("unlink", Some(time)) if time <= now_ms && command.removal.is_none() => continue,
+                ("unlink", Some(time)) if time <= now_ms && command.outcome.is_none() => continue,
                 // Commands are paired in any order, and `SET` after `EXPIRE` leaves no expiry.
                 ("pexpireat", Some(_)) => parts.push(("replaces".into(), build_text("expiry"))),
                 _ => {}

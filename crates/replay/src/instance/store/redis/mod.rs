@@ -20,7 +20,7 @@ use shadowtee_database::{ConnectionCount, MigrationEffect, Snapshot, run_blockin
 use shadowtee_diff::{Effect, StoreWrite};
 use shadowtee_masking::Policy;
 use shadowtee_redis::{
-    Command, CommandStream, Key, RedisError, Removal, ShadowRedis, SnapshotFile, find_program,
+    Command, CommandStream, Key, RedisError, ShadowRedis, SnapshotFile, WriteOutcome, find_program,
 };
 use shadowtee_sandbox::Sandbox;
 use tokio::sync::Mutex;
@@ -195,7 +195,7 @@ impl RedisStore {
             let writes =
                 self.expiry_times.borrow_mut().describe_writes(&image.contents, command, now_ms)?;
             let operation = get_own_operation(command).unwrap_or(WRITE_OPERATION);
-            let is_no_op = command.removal == Some(Removal::NoOp);
+            let is_no_op = command.outcome == Some(WriteOutcome::NoOp);
             effects.extend(
                 writes
                     .into_iter()

@@ -97,6 +97,10 @@ pub(super) fn describe_command(command: &Command, arguments: &[Bytes]) -> Parts 
             if expiry_time.is_some() { &[] } else { options }
         }
         ("pexpireat", _) => &[],
+        ("persist", _) => {
+            add_part("ttl_ms", WriteValue::Null);
+            &[]
+        }
         ("hpexpireat" | "hsetex", _) if expiry_time.is_some() => &remaining_arguments,
         ("hset" | "hmset" | "hsetnx", fields) => {
             add_part("fields", build_fields(list_pairs(fields).map(|(name, it)| (name, Some(it)))));
@@ -113,6 +117,10 @@ pub(super) fn describe_command(command: &Command, arguments: &[Bytes]) -> Parts 
         ("lpush" | "lpushx" | "rpush" | "rpushx", elements) => {
             add_part("added", build_list(elements));
             &[]
+        }
+        ("lrem", [_, members @ ..]) => {
+            add_part("removed", build_list(members));
+            &arguments[..1]
         }
         ("zrem", members) => {
             add_part("removed", build_list(members));
@@ -227,8 +235,9 @@ pub(super) fn describe_values(
         (Some(Value::String(old)), Value::String(new)) if old == new => {}
         (_, Value::String(content)) => parts.push(("value", content.clone().into())),
         (_, Value::Hash(new)) => {
-            let old = if let Some(Value::Hash(old)) = old { old } else { &BTreeMap::new() };
-            let (changed, removed) = compare_maps(old, new, removed_names);
+            let old = if let Some(Value::Hash(old)) = old { old } else { &Default::default() };
+            let [old, new] = [old, new].map(|fields| BTreeMap::from_iter(fields.clone()));
+            let (changed, removed) = compare_maps(&old, &new, removed_names);
             let fields =
                 changed.map(|(name, it)| (name, Some(it))).chain(removed.map(|it| (it, None)));
             parts.push(("fields", build_fields(fields)));
@@ -237,7 +246,9 @@ pub(super) fn describe_values(
             let old = if let Some(Value::List(old)) = old { &old[..] } else { &[] };
             let (left, right, length) = find_common_run(old, new);
             parts.push(("added", build_list(skip_run(new, right, length))));
-            parts.push(("removed", build_list(skip_run(old, left, length))));
+            let absent = removed_names.iter().filter(|it| !old.contains(it) && !new.contains(it));
+            let removed = skip_run(old, left, length).chain(BTreeSet::from_iter(absent));
+            parts.push(("removed", build_list(removed)));
             let counts = [("added_at_head", right), ("removed_at_head", left)].into_iter();
             parts.extend(
                 counts.filter(|it| it.1 > 0).map(|(name, count)| (name, build_number(count))),
@@ -247,7 +258,7 @@ pub(super) fn describe_values(
             let old = if let Some(Value::Set(old)) = old { old } else { &Default::default() };
             let removed = old.iter().chain(removed_names).filter(|name| !new.contains(*name));
             parts.extend([
-                ("added", build_set(new.difference(old))),
+                ("added", build_set(BTreeSet::from_iter(new.difference(old)))),
                 ("removed", build_set(BTreeSet::from_iter(removed))),
             ]);
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use shadowtee_diff::WriteValue;
-use shadowtee_redis::{Command, Entry, Key, RedisError};
+use shadowtee_redis::{Command, Entry, Key, RedisError, WriteOutcome};
 
 use super::contents::{Contents, KeyState};
 use super::parts::{
@@ -42,7 +42,7 @@ struct KeyHistory {
     old_state: KeyState,
     /// What they have written, merged by part, if the key did not exist before them.
     written_parts: Option<BTreeMap<Cow<'static, str>, WriteValue>>,
-    /// The fields or members that they have tried to remove.
+    /// The fields, members or elements that they have tried to remove.
     removed_names: Vec<Bytes>,
     /// The last expiry time that they gave as a time to live, and that.
     relative_expiry: Option<(u64, u64)>,
@@ -85,7 +85,7 @@ impl WriteTracker {
         if is_deletion || !self.histories.contains_key(key) {
             let state = contents.get_state(key)?;
             let has_expired = state.as_ref().is_some_and(|entry| !entry.is_live(now_ms));
-            if is_deletion && has_expired && command.removal.is_none() {
+            if is_deletion && has_expired && command.outcome.is_none() {
                 return Ok(false);
             }
             let old_state = state.filter(|entry| entry.is_live(now_ms));
@@ -98,10 +98,14 @@ impl WriteTracker {
             let own_arguments = split_command(command).into_iter().filter(|it| it.0 == key.name);
             history.merge_parts(own_arguments.flat_map(|it| describe_command(command, &it.1)));
         }
-        if matches!(command.name.as_str(), "hdel" | "srem" | "zrem") {
-            history.removed_names.extend(command.arguments.iter().skip(1).cloned());
+        if let ("hdel" | "srem" | "zrem", [_, names @ ..]) | ("lrem", [_, _, names @ ..]) =
+            (command.name.as_str(), &command.arguments[..])
+        {
+            history.removed_names.extend_from_slice(names);
         }
-        if let Some(time) = command.get_expiry_time() {
+        if let Some(time) = command.get_expiry_time()
+            && command.outcome != Some(WriteOutcome::NoOp)
+        {
             history.relative_expiry = command.ttl_ms.map(|ttl_ms| (time, ttl_ms));
         }
         Ok(true)
