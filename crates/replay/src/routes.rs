@@ -112,6 +112,8 @@ pub(crate) struct RouteHistory {
     pub tested_latencies: TestedLatencies,
     /// The longest time from one of its requests to a Kafka message, once an execution has awaited one.
     producer_delay: Option<Duration>,
+    /// The longest time from an execution's first Kafka message to its last, once one has published.
+    message_span: Option<Duration>,
     /// Whether the concurrent replay has missed one of its mismatches.
     pub is_always_verified: bool,
     /// Whether only a lane has shown that mismatch, so that a match on other rows proves nothing.
@@ -279,7 +281,9 @@ impl Routes {
     /// Forgets the settle times, which may be those of a background job that has just been found.
     pub fn reset_settle_times(&mut self) {
         self.producer_delay = Duration::ZERO;
-        self.histories.values_mut().for_each(|history| history.producer_delay = None);
+        for history in self.histories.values_mut() {
+            (history.producer_delay, history.message_span) = (None, None);
+        }
         for history in self.histories.values_mut().filter(|history| !history.settle_time.is_zero())
         {
             (history.settle_time, history.execution_count) = (Duration::ZERO, 0);
@@ -306,6 +310,18 @@ impl Routes {
         self.producer_delay = delay.unwrap_or(self.producer_delay);
         let known = self.get_mut(route).producer_delay.get_or_insert_default();
         *known = delay.unwrap_or_default().max(*known);
+    }
+
+    /// Returns how long an execution of `route` waits for further Kafka messages after its first.
+    pub fn get_next_message_wait(&self, route: RouteKey, call_window: Duration) -> Duration {
+        let span = self.get(route).and_then(|history| history.message_span);
+        span.map_or(call_window, add_wait_margin)
+    }
+
+    /// Records the time from an execution's first message, or its response if that was later, to its last.
+    pub fn record_message_span(&mut self, route: RouteKey, span: Duration) {
+        let known = &mut self.get_mut(route).message_span;
+        *known = Some(span).max(*known);
     }
 
     pub fn get_settle_time(&self, route: RouteKey) -> Duration {
@@ -351,6 +367,17 @@ mod tests {
         routes.record_producer_delay(2, Some(Duration::from_secs(2)));
         for route in [1, 2] {
             assert_eq!(routes.get_producer_wait(route, true, window), Duration::from_millis(2520));
+        }
+    }
+
+    #[test]
+    fn a_route_awaits_a_second_message_once_and_then_for_the_longest_measured_span() {
+        let (mut routes, window) = (Routes::default(), Duration::from_secs(5));
+        routes.record_producer_delay(1, Some(Duration::from_secs(1)));
+        assert_eq!(routes.get_next_message_wait(1, window), window);
+        for (span_ms, expected_ms) in [(0, 20), (2000, 2520), (0, 2520)] {
+            routes.record_message_span(1, Duration::from_millis(span_ms));
+            assert_eq!(routes.get_next_message_wait(1, window).as_millis(), expected_ms);
         }
     }
 

@@ -639,12 +639,18 @@ impl UndoableSide {
             let may_write = !is_safe_method(&subject.production.capture.exchange.request.method);
             let producer_wait =
                 context.routes.borrow().get_producer_wait(subject.route, may_write, call_window);
+            let next_message_wait =
+                context.routes.borrow().get_next_message_wait(subject.route, call_window);
             loop {
                 let flush_deadline = instance.recorder.get_flush_deadline(idle_at);
                 let flush_deadline =
                     flush_deadline.unwrap_or(idle_at).min(answered_at + call_window);
                 let activity = instance.recorder.get_kafka_activity();
-                let wait = if activity.may_hold_message() { wait.max(producer_wait) } else { wait };
+                let wait = wait.max(
+                    activity
+                        .get_message_wait(answered_at, producer_wait, next_message_wait)
+                        .min(call_window),
+                );
                 let (deadline, now) = (flush_deadline.max(answered_at + wait), Instant::now());
                 if now >= deadline {
                     break;
@@ -675,6 +681,9 @@ impl UndoableSide {
             if activity.connected_at.is_some() || activity.published_at.is_some() {
                 let delay = activity.published_at.map(|time| time.duration_since(sent_at));
                 context.routes.borrow_mut().record_producer_delay(subject.route, delay);
+            }
+            if let Some(span) = activity.get_message_span(answered_at) {
+                context.routes.borrow_mut().record_message_span(subject.route, span);
             }
             instance.stores.fold_effects(&mut observation.effects);
             Ok((observation, is_clock_exact, late_delay))

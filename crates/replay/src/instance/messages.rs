@@ -20,12 +20,38 @@ pub(crate) struct KafkaActivity {
     pub connected_at: Option<Instant>,
     /// The newest message of the request that is executed alone.
     pub published_at: Option<Instant>,
+    first_published_at: Option<Instant>,
 }
 
 impl KafkaActivity {
-    /// Whether a client has connected, and the request has no message yet.
-    pub fn may_hold_message(self) -> bool {
-        self.connected_at.is_some() && self.published_at.is_none()
+    pub fn record_message(&mut self, published_at: Instant) {
+        self.first_published_at.get_or_insert(published_at);
+        self.published_at = Some(published_at);
+    }
+
+    pub fn clear_messages(&mut self) {
+        (self.first_published_at, self.published_at) = (None, None);
+    }
+
+    /// Returns how long after `answered_at` a producer may still hold a message. `first_wait` applies until
+    /// the request has one, and `next_wait` counts from that one.
+    pub fn get_message_wait(
+        self,
+        answered_at: Instant,
+        first_wait: Duration,
+        next_wait: Duration,
+    ) -> Duration {
+        match self.first_published_at {
+            Some(published_at) => published_at.saturating_duration_since(answered_at) + next_wait,
+            None => self.connected_at.map_or(Duration::ZERO, |_| first_wait),
+        }
+    }
+
+    /// Returns the time from the request's first message, or `answered_at` if that is later, to its last.
+    pub fn get_message_span(self, answered_at: Instant) -> Option<Duration> {
+        Some(
+            self.published_at?.saturating_duration_since(self.first_published_at?.max(answered_at)),
+        )
     }
 
     /// Returns by when the producers have sent what a request gave them before `idle_at`.
@@ -77,5 +103,23 @@ pub(super) fn build_write(cluster: &str, message: Message) -> StoreWrite {
         key,
         parts,
         is_no_op: false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flushed_message_does_not_end_the_wait_for_a_buffered_one() {
+        let (mut activity, sent_at) = (KafkaActivity::default(), Instant::now());
+        let [latency, linger, next_wait] = [1, 2, 5].map(Duration::from_secs);
+        let answered_at = sent_at + latency;
+        activity.record_message(sent_at);
+        assert_eq!(activity.get_message_wait(answered_at, Duration::ZERO, next_wait), next_wait);
+        activity.record_message(answered_at + linger);
+        assert_eq!(activity.get_message_span(answered_at), Some(linger));
+        activity.clear_messages();
+        assert_eq!(activity.get_message_span(answered_at), None);
     }
 }

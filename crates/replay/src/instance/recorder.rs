@@ -276,7 +276,7 @@ impl EffectRecorder {
         let mut state = self.state.borrow_mut();
         state.open_requests.insert(id, request);
         state.exclusive_request = is_exclusive.then_some(id);
-        state.kafka_activity.published_at = None;
+        state.kafka_activity.clear_messages();
     }
 
     /// Returns until when a Kafka producer may hold messages of the request that is executed alone,
@@ -357,7 +357,7 @@ impl EffectRecorder {
         if let InterceptorEvent::Published { cluster, messages } = event {
             for message in messages {
                 if self.record_write(build_write(&cluster, message)) {
-                    self.state.borrow_mut().kafka_activity.published_at = Some(Instant::now());
+                    self.state.borrow_mut().kafka_activity.record_message(Instant::now());
                 }
             }
             return;
