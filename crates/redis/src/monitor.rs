@@ -256,6 +256,15 @@ mod tests {
         assert_eq!(find_ttl(&[escaped], b"a\" '\\\x07\xc3\n", 1_009_000), Some(9000));
     }
 
+    #[test]
+    #[should_panic(expected = "RELAY-2")]
+    fn a_pop_from_a_missing_key_is_a_write() {
+        let (mut activity, mut commands) = (Activity::default(), Vec::new());
+        activity.add_line(r#"+1000.000900 [0 127.0.0.1:5000] "LPOP" "queue""#);
+        activity.add_conditional_writes(&mut commands);
+        assert_eq!(commands.len(), 1, "RELAY-2");
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
