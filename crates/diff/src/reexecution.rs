@@ -316,12 +316,15 @@ impl Reexecution {
         screening: &Screening,
     ) -> Option<Side> {
         let profile = comparator.settings.profile.borrow();
-        screening.find_lone_side(|found| {
+        let is_explained = |found: &Deviation| {
             self.is_blamed(found)
                 // Production does not show which side has the wrong number of calls to a stub.
                 || found.field.ends_with(SHARED_CALL_SUFFIX)
                 || profile.get_variation(&self.route, &found.field) == Some(Variation::Random)
-        })
+        };
+        let (_, control) = self.get_deciding_round().get_reference();
+        (screening.find_lone_side(is_explained))
+            .or_else(|| screening.find_side_with_other_call(control, is_explained))
     }
 
     /// Decides again, with what other requests have added to the profile.

@@ -6,7 +6,7 @@ use shadowtee_verdict::{
     VerdictKind,
 };
 
-use crate::channel::Calls;
+use crate::channel::{Calls, SHARED_CALL_SUFFIX};
 use crate::comparator::{Comparator, build_comparison};
 use crate::deviation::Deviation;
 use crate::differences::ThreeWay;
@@ -86,6 +86,31 @@ impl Screening {
     /// Whether the reference side had production's response and calls.
     pub fn is_reproduced(&self) -> bool {
         self.reference.deviations.is_empty()
+    }
+
+    /// Returns the only side that sent a stub a value which the `control` does not send when it is executed
+    /// alone. Production has no such call.
+    pub(crate) fn find_side_with_other_call(
+        &self,
+        control: &Observation,
+        is_explained: impl Fn(&Deviation) -> bool,
+    ) -> Option<Side> {
+        let is_sent = |value: &String| {
+            control.list_calls().any(|ObservedCall { request, .. }| {
+                request.target.contains(value)
+                    || String::from_utf8_lossy(&request.body).contains(value)
+            })
+        };
+        let deviations = (self.candidate.deviations.iter())
+            .filter(|found| found.field.contains(SHARED_CALL_SUFFIX) && !is_explained(found));
+        let mut sides = deviations.flat_map(|found| &found.terms).filter_map(|term| {
+            match [&term.actual, &term.reference].map(is_sent) {
+                [false, true] => Some(Side::Candidate),
+                [true, false] => Some(Side::Control),
+                _ => None,
+            }
+        });
+        sides.next().filter(|&first| sides.all(|side| side == first))
     }
 
     /// Returns the only side that lacks one of production's calls.
