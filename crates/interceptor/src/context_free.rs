@@ -96,6 +96,20 @@ impl ContextFreeRecordings {
         }
     }
 
+    /// Adds a `recording` that precedes all others, unless they would then take over half of the store,
+    /// even without those that are obsolete at `timestamp`. Returns whether it did.
+    pub fn try_add_older(&mut self, recording: Arc<Capture>, timestamp: Timestamp) -> bool {
+        let max_bytes = (MAX_TOTAL_BYTES / 2).saturating_sub(recording.estimate_size());
+        if self.byte_count > max_bytes {
+            self.remove_before(timestamp);
+        }
+        let has_capacity = self.byte_count <= max_bytes;
+        if has_capacity {
+            self.add(recording);
+        }
+        has_capacity
+    }
+
     /// Removes the recordings before `timestamp`, except the newest of each distinct call, and its
     /// newest with the status 200.
     pub fn remove_before(&mut self, timestamp: Timestamp) {
@@ -193,6 +207,16 @@ mod tests {
             let recording = store.find(&build_call("/flags", ""), Timestamp(100)).unwrap();
             assert!(has_status(&recording, StatusCode::OK), "{times:?}");
         }
+    }
+
+    #[test]
+    fn older_recordings_evict_no_newer_one() {
+        let mut store = build_store(&["a", "b", "c", "d", "e", "f"]);
+        let results = ["w", "x", "y", "z"].map(|letter| {
+            let call = build_call("/pages", &letter.repeat(MAX_TOTAL_BYTES / 3));
+            store.try_add_older(Arc::new(build_recording("/pages", call)), Timestamp(1))
+        });
+        assert_eq!((results, store.routes[0].entries.len()), ([true, false, false, false], 6));
     }
 
     #[test]

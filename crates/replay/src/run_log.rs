@@ -113,23 +113,30 @@ impl RunLog {
         // The calls up to this time were masked with another key or policy.
         let period_start =
             period_starts.rfind(|&time| time <= context.run.start).unwrap_or_default();
-        // Returns the end of the preceding page, if there may be one.
-        let load_page = async |page_end| {
+        // Returns a page, and the end of the preceding one.
+        let fetch_page = async |page_end| {
             let mut records = retry_call(async || {
                 self.client.get_context_free_calls(shard, page_end, CONTEXT_FREE_PAGE_SIZE).await
             })
             .await?;
             records.retain(|record| record.header.timestamp > period_start);
-            records.iter().for_each(|record| context.add_shared_recording(record));
-            let oldest = records.first();
-            Ok::<_, ReplayError>(oldest.map(|it| it.header.timestamp - Duration::from_nanos(1)))
+            let next_end = records.first().map(|it| it.header.timestamp - Duration::from_nanos(1));
+            Ok::<_, ReplayError>(next_end.map(|next_end| (records, next_end)))
         };
-        let Some(older_through) = load_page(through).await? else { return Ok(()) };
+        let Some((records, older_through)) = fetch_page(through).await? else { return Ok(()) };
+        records.iter().for_each(|record| context.add_shared_recording(record));
         let load_older_pages = async {
-            let mut next_end = Some(older_through);
-            while let Some(page_end) = next_end {
-                next_end = load_page(page_end).await?;
-                context.context_free_recordings.borrow_mut().remove_before(older_through);
+            let mut page_end = older_through;
+            while let Some((records, next_end)) = fetch_page(page_end).await? {
+                let mut store = context.context_free_recordings.borrow_mut();
+                let mut recordings =
+                    records.iter().rev().filter_map(|it| context.decode_record(it).ok());
+                if !recordings.all(|recording| store.try_add_older(recording.into(), older_through))
+                {
+                    break;
+                }
+                store.remove_before(older_through);
+                page_end = next_end;
             }
             Ok(())
         };

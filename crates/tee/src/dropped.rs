@@ -51,6 +51,11 @@ impl DropQueue {
         entry.sequence.store(position + 1, Release);
     }
 
+    /// Whether an entry that is no drop may be pushed. Three quarters of the queue are reserved for drops.
+    pub fn has_spare_capacity(&self) -> bool {
+        self.tail.load(Relaxed) < self.released_position.load(Relaxed).saturating_add(CAPACITY / 4)
+    }
+
     pub fn count_untraced(&self) {
         self.untraced_count.fetch_add(1, AcqRel);
     }

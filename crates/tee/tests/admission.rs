@@ -286,6 +286,25 @@ fn a_session_has_a_gap_if_it_lacks_the_request_that_set_its_cookie_or_earlier_on
 }
 
 #[test]
+fn continued_cookies_do_not_overflow_the_drop_queue() {
+    let config =
+        CaptureConfig { exclude_routes: vec!["/excluded".into()], ..build_cookie_config(1.0) };
+    let (tee, reader) = TestAgent::start().start_tee(&config, RING_BYTES);
+    reader.set_sole_gateway(true);
+    for index in 0..17_000 {
+        let [old_cookie, new_cookie] = ["old", "new"].map(|age| format!("sid={age}{index}"));
+        copy_exchange(
+            &tee,
+            Inbound,
+            "/excluded",
+            &[("cookie", &old_cookie), ("set-cookie", &new_cookie)],
+            b"",
+        );
+    }
+    assert_eq!(reader.count_untraced_drops(), 0);
+}
+
+#[test]
 fn a_request_without_the_cookie_has_no_calls_copied_if_nothing_is_sampled() {
     let (tee, _reader) = TestAgent::start().start_tee(&build_cookie_config(0.0), RING_BYTES);
     let request = copy_exchange(&tee, Inbound, "/", &[], b"");

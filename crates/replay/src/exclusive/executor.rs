@@ -24,7 +24,7 @@ use crate::instance::store::{SavedWrites, Store};
 use crate::instance::{Instance, OpenRequest, Purpose, Stores, start_instances};
 use crate::patches::Patches;
 use crate::request::PreparedRequest;
-use crate::routes::{RouteKey, add_wait_margin};
+use crate::routes::{RouteKey, add_wait_margin, list_targets};
 use crate::values::{Values, Words};
 
 /// The clock stands still for this long, so that both sides see one instant. Then it runs, for a
@@ -361,9 +361,12 @@ impl Executor {
         let is_second_valid = signature == SignatureChoice::Valid;
         let first_rank = rank_signature(&context, &first.round, !is_second_valid);
         let second_rank = rank_signature(&context, &second.round, is_second_valid);
-        let valid_rank = if is_second_valid { &second_rank } else { &first_rank };
-        let has_accepted_forgery =
-            !valid_rank.is_refused && !is_safe_method(&capture.exchange.request.method);
+        let (valid, valid_rank) =
+            if is_second_valid { (&second, &second_rank) } else { (&first, &first_rank) };
+        let valid_response = valid.round.get_reference().1.outcome.response();
+        let has_accepted_forgery = !valid_rank.is_refused
+            && valid_response.is_some_and(|response| response.status < 400)
+            && !is_safe_method(&capture.exchange.request.method);
         if second_rank > first_rank {
             return Ok(Execution { has_accepted_forgery, ..second });
         }
@@ -492,6 +495,8 @@ struct SignatureRank {
     has_other_candidate_status: bool,
     is_reproduced: bool,
     do_sides_differ: bool,
+    /// Their values are compared only in the round that counts.
+    has_effects: bool,
     /// Such a round passed the signature check, and so has run more of the service's logic.
     is_reproduced_with_valid_signature: bool,
 }
@@ -505,11 +510,17 @@ fn rank_signature(context: &RunContext, round: &Round, is_valid: bool) -> Signat
         (&mut round.identifiers.messages.clone(), round.production.clone());
     let screening =
         context.comparator.screen_request(identifiers, production, &round.candidate, Some(control));
+    let [control_targets, candidate_targets] = [control, &round.candidate].map(|side| {
+        let mut targets = Vec::from_iter(side.effects.iter().flat_map(list_targets));
+        targets.sort_unstable();
+        targets
+    });
     SignatureRank {
         is_refused: control_status == production_status,
         has_other_candidate_status: candidate_status != control_status,
         is_reproduced: screening.is_reproduced(),
-        do_sides_differ: screening.do_sides_differ(),
+        do_sides_differ: screening.do_sides_differ() || control_targets != candidate_targets,
+        has_effects: !control_targets.is_empty(),
         is_reproduced_with_valid_signature: is_valid && screening.is_reproduced(),
     }
 }

@@ -405,8 +405,9 @@ impl Pass<'_> {
         RoundOptions {
             has_running_clock: (reexecution.and_then(Reexecution::get_repetition))
                 .is_some_and(|repetition| repetition.needs_running_clock),
-            tries_both_signatures: steps[0].target_index.is_some()
-                && !job.forged_requests.contains(&steps[0].request.record.header.id),
+            tries_both_signatures: !job
+                .forged_requests
+                .contains(&steps[0].request.record.header.id),
             delays_slow_calls: steps[0].target_index.is_some(),
             time: steps[0].position.0,
             input_id,

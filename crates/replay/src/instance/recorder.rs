@@ -145,6 +145,14 @@ impl OpenRequest {
         }
     }
 
+    /// Whether production's request had a call on the endpoint of `call`, which was then not context-free.
+    fn has_own_recording(&self, call: &Request) -> bool {
+        self.recordings.iter().map(|recording| &recording.exchange.request).any(|own| {
+            (&own.method, &own.authority, own.path())
+                == (&call.method, &call.authority, call.path())
+        })
+    }
+
     fn find_unused_index(&mut self, call: &Request) -> Option<usize> {
         let recordings = self.recordings.iter().zip(self.is_used.iter().copied());
         find_recording(call, recordings, &mut self.feature_cache)
@@ -424,6 +432,9 @@ impl EffectRecorder {
                 owner.as_ref().map_or(self.context.replay_position.get(), |owner| owner.timestamp);
             if let Some(recording) =
                 self.context.context_free_recordings.borrow().find(&request, time)
+                && !owner
+                    .as_ref()
+                    .is_some_and(|owner| owner.has_own_recording(&recording.exchange.request))
             {
                 self.send_shared_recording(&recording, &request, responder);
                 let call = ObservedCall { request, answer: CallAnswer::Shared };

@@ -45,10 +45,11 @@ impl SessionCookie {
     }
 
     /// Reports a gap in the session that the cookie with `hash` would have if this tee exited, or if it
-    /// became or ceased to be the sole gateway.
+    /// became or ceased to be the sole gateway. While the queue is busy, that is left to the cookie's next use.
     fn report_other_session(&self, hash: SessionHash) {
         let is_continued = self.shared.get_rotations().is_some();
         if let Some(rotations) = self.shared.rotations.get()
+            && self.shared.ring.segment.header().drops.has_spare_capacity()
             && let Some(session) = rotations.take_due_gap(hash, is_continued, self.started_at)
         {
             self.report_gap(session);

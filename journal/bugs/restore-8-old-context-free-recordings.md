@@ -1,0 +1,11 @@
+# Old context-free recordings hid a repeated call, or evicted current ones (RESTORE-8, RESTORE-9)
+
+- **Found by:** an independent tester (a model), reviewing the fix of WIRE-5.
+- **How it showed:** A repeated call on a route that had once been context-free matched in 12 of 12 requests. With 90 old recordings of 900 kB,
+  production's own version had 12 of 12 mismatches.
+- **Cause:** A partition now reads further back. It used a withdrawn route's recordings, and filled its store beyond the limit.
+- **Fix:** A context-free recording answers no request that has its own recording of that endpoint. The search ends at half of the store's limit.
+- **Cost:** Recordings before that point are not found.
+- **Not fixed:** A run does not know `context_free_routes`, so a withdrawn route's recording still answers a request that had no call there.
+- **Test:** `core/withdrawn_context_free_route_hides_call.py`, `core/old_recordings_evict_current_ones.py`, and
+  `older_recordings_evict_no_newer_one` in `crates/interceptor/src/context_free.rs`.
