@@ -122,6 +122,11 @@ impl ControllerClient {
         self.call(protocol::LIST_GENERATIONS, ()).await
     }
 
+    /// Returns the generations that were removed most recently.
+    pub async fn list_removed_generations(&self) -> Result<Vec<Generation>, ControllerError> {
+        self.call(protocol::LIST_REMOVED_GENERATIONS, ()).await
+    }
+
     /// Removes a generation from the catalog. Refused while a run needs it.
     pub async fn remove_generation(&self, id: GenerationId) -> Result<(), ControllerError> {
         self.call(protocol::REMOVE_GENERATION, id).await

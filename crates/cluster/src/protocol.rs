@@ -59,6 +59,9 @@ pub const ADD_GENERATION: ControllerMethod<Generation, GenerationId> =
 /// See [`ControllerClient::list_generations`].
 pub const LIST_GENERATIONS: ControllerMethod<(), Vec<Generation>> =
     declare("controller.list_generations", &[Admin, Worker]);
+/// See [`ControllerClient::list_removed_generations`].
+pub const LIST_REMOVED_GENERATIONS: ControllerMethod<(), Vec<Generation>> =
+    declare("controller.list_removed_generations", &[Admin]);
 /// See [`ControllerClient::remove_generation`].
 pub const REMOVE_GENERATION: ControllerMethod<GenerationId, ()> =
     declare("controller.remove_generation", &[Admin]);

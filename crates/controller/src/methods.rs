@@ -46,6 +46,9 @@ pub fn add_methods(router: &mut Router, controller: &Arc<Controller>) {
     });
     methods
         .add(protocol::LIST_GENERATIONS, |call, ()| call.read(|state| state.generations.clone()));
+    methods.add(protocol::LIST_REMOVED_GENERATIONS, |call, ()| {
+        call.read(|state| state.removed_generations.clone().into())
+    });
     methods.add(protocol::LIST_RUNS, |call, ()| {
         call.read(|state| state.runs.values().cloned().collect())
     });

@@ -111,6 +111,19 @@ impl Host {
         self.directory.join(LOG_DIRECTORY).join(format!("{name}.log"))
     }
 
+    /// Deletes the service logs that are older than `retention_age`, except those of `runs`.
+    pub fn remove_expired_logs(&self, runs: &[shadowtee_capture::RunId]) -> std::io::Result<()> {
+        for entry in std::fs::read_dir(self.directory.join(LOG_DIRECTORY))? {
+            let entry = entry?;
+            let (name, age) = (entry.file_name(), entry.metadata()?.modified()?.elapsed());
+            let is_open = |run| name.to_string_lossy().starts_with(&format!("run-{run}-"));
+            if age.is_ok_and(|age| age > self.retention_age) && !runs.iter().any(is_open) {
+                std::fs::remove_file(entry.path())?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn register_partition(&self) -> BufferShare<'_> {
         self.partition_count.fetch_add(1, Ordering::Relaxed);
         BufferShare(&self.partition_count)

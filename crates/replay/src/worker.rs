@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use shadowtee_cluster::{
     Assignment, ControllerClient, Generation, HEARTBEAT_INTERVAL, WorkerHeartbeat, WorkerId,
@@ -17,6 +17,8 @@ use crate::error::format_error_chain;
 use crate::generations::filter_generations;
 use crate::partition::{PartitionPlan, PartitionThread};
 use crate::{Host, ReplayError};
+
+const LOG_EXPIRY_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Runs the worker called `name` until `shutdown` resolves, then removes its sandboxes and overlays.
 ///
@@ -74,6 +76,7 @@ impl Worker {
     async fn follow_controller(&mut self) {
         let mut known_generations = Vec::new();
         let mut was_reachable = true;
+        let mut log_expiry_time = Instant::now();
         loop {
             let heartbeat = WorkerHeartbeat {
                 worker: self.id.clone(),
@@ -85,9 +88,13 @@ impl Worker {
                 Ok(plan) => {
                     self.apply_plan(plan);
                     self.remove_unused_images(plan);
+                    if Instant::now() >= log_expiry_time {
+                        log_expiry_time = Instant::now() + LOG_EXPIRY_INTERVAL;
+                        self.remove_expired_logs(plan);
+                    }
                     if plan.generations != known_generations {
+                        self.remove_expired_snapshots(plan.generations.clone(), known_generations);
                         known_generations = plan.generations.clone();
-                        self.remove_expired_snapshots(plan.generations.clone());
                     }
                 }
                 Err(error) if was_reachable => {
@@ -108,11 +115,20 @@ impl Worker {
         }
     }
 
+    fn remove_expired_logs(&self, plan: &WorkerPlan) {
+        let (host, runs) = (self.host.clone(), Vec::from_iter(plan.runs.iter().map(|run| run.id)));
+        tokio::task::spawn_blocking(move || {
+            if let Err(error) = host.remove_expired_logs(&runs) {
+                tracing::warn!("cannot remove an expired service log: {error}");
+            }
+        });
+    }
+
     /// Deletes, in the background, the fetched snapshots that are not among `generations`.
-    fn remove_expired_snapshots(&self, generations: Vec<Generation>) {
+    fn remove_expired_snapshots(&self, generations: Vec<Generation>, previous: Vec<Generation>) {
         let store = self.host.snapshots.clone();
         tokio::task::spawn_blocking(move || {
-            if let Err(error) = store.remove_unlisted_copies(&generations) {
+            if let Err(error) = store.remove_unlisted_copies(&generations, &previous) {
                 tracing::warn!("cannot remove an expired snapshot: {error}");
             }
         });

@@ -7,6 +7,8 @@ use shadowtee_cluster::Generation;
 
 use super::{Reply, State};
 
+const MAX_REMOVED_COUNT: usize = 1000;
+
 impl State {
     /// Returns the generation's ID. Adding the same generation again returns the same ID.
     pub(super) fn add_generation(&mut self, mut generation: Generation) -> Reply {
@@ -57,7 +59,10 @@ impl State {
                 return Err(format!("run {} still needs generation {id}", run.id));
             }
         }
-        self.generations.remove(index);
+        if self.removed_generations.len() == MAX_REMOVED_COUNT {
+            self.removed_generations.pop_front();
+        }
+        self.removed_generations.push_back(self.generations.remove(index));
         Ok(())
     }
 

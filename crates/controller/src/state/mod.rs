@@ -37,6 +37,9 @@ pub struct State {
     policy_periods: Vec<PolicyPeriod>,
     /// Ordered by timestamp.
     pub generations: Vec<Generation>,
+    /// In the order of their removal. The snapshot node deletes their files.
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
+    pub removed_generations: VecDeque<Generation>,
     last_generation_id: GenerationId,
     pub runs: BTreeMap<RunId, Run>,
     last_run_id: RunId,

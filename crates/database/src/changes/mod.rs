@@ -121,6 +121,8 @@ impl ChangeStream {
         let query = "SELECT getdatabaseencoding() NOT IN ('UTF8', 'SQL_ASCII')";
         let row = client.query_one(query, &[]).await;
         let needs_conversion = row.describe_sql("read the shadow database's encoding")?.get(0);
+        // The service holds no lock yet. After a failure, a row writer repeats this and reports it.
+        _ = client.batch_execute(crate::writer::RELAX_CONSTRAINTS).await;
         let result = client.batch_execute(include_str!("report_ddl.sql")).await;
         result.describe_sql("install the event triggers that report DDL")?;
         let result = client.prepare("SELECT shadowtee_emit_barrier($1, $2, $3)").await;

@@ -222,9 +222,37 @@ impl SnapshotStore {
         name.map_or(Ok(()), |name| self.remove_entry(&self.directory.join(name)))
     }
 
+    /// Deletes the snapshots of `removed`, and the change logs that none of `remaining` can reach.
+    pub fn remove_generations(
+        &self,
+        removed: &[Generation],
+        remaining: &[Generation],
+    ) -> Result<()> {
+        let is_listed =
+            |removed: &Generation| remaining.iter().any(|it| it.directory == removed.directory);
+        for generation in removed.iter().filter(|generation| !is_listed(generation)) {
+            if self.find_directory(generation).is_some() {
+                self.remove_snapshot(generation)?;
+            }
+            let mut earlier = remaining.iter().filter(|it| it.timestamp <= generation.timestamp);
+            if !earlier.any(|it| it.fingerprint == generation.fingerprint) {
+                self.remove_segment(generation.timestamp)?;
+            }
+        }
+        let oldest_timestamp = remaining.iter().map(|generation| generation.timestamp).min();
+        let last_timestamp = removed.iter().map(|generation| generation.timestamp).max();
+        self.remove_changes_before(
+            oldest_timestamp.or(last_timestamp).min(last_timestamp).unwrap_or_default(),
+        )
+    }
+
     /// Deletes the fetched copies, complete or not, of snapshots that have left `generations`, the
-    /// controller's catalog. It keeps any that is newer than that list.
-    pub fn remove_unlisted_copies(&self, generations: &[Generation]) -> Result<()> {
+    /// controller's catalog. It keeps any that is newer than that list and `previous`, an earlier one.
+    pub fn remove_unlisted_copies(
+        &self,
+        generations: &[Generation],
+        previous: &[Generation],
+    ) -> Result<()> {
         let listed_names: Vec<_> =
             generations.iter().map(|generation| get_name(&generation.directory)).collect();
         for path in list_directory(&self.directory)? {
@@ -234,7 +262,7 @@ impl SnapshotStore {
                 || !name.starts_with('.') && path.join(FETCHED_MARKER_FILE).exists();
             if is_copy
                 && !listed_names.contains(&name)
-                && listed_names.iter().any(|listed| *listed > name)
+                && generations.iter().chain(previous).any(|it| get_name(&it.directory) >= name)
             {
                 self.remove_entry(&path)?;
             }

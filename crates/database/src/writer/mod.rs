@@ -26,6 +26,8 @@ use crate::changes::LABEL_PREFIX;
 use crate::error::{Result, SqlContext};
 use crate::{ChangeLogDescription, LoggedTransaction, describe_sql_error};
 
+/// Exempts the superuser from each check that is `NOT VALID`. It locks their tables exclusively, once.
+pub(crate) const RELAX_CONSTRAINTS: &str = include_str!("constraints.sql");
 /// The statements before and after the writes of a transaction that the change stream omits.
 const HIDDEN: (&str, &str) = ("BEGIN", "COMMIT");
 /// Hides the session's transactions from the change stream again.
@@ -153,7 +155,7 @@ impl RowWriter {
         if let Some(has_triggers) = self.has_triggers {
             return Ok(has_triggers);
         }
-        self.executor.client.batch_execute(include_str!("constraints.sql")).await?;
+        self.executor.client.batch_execute(RELAX_CONSTRAINTS).await?;
         let triggers = self.change_log.as_ref().map(|change_log| &change_log.triggers[..]);
         Ok(*self.has_triggers.insert(prepare_triggers(&self.executor.client, triggers).await?))
     }

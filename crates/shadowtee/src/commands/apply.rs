@@ -55,6 +55,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let change = match (enabled, sample_ratio) {
         (None, None) => {
             let settings = preserve_live_run(&config, &controller, load_settings(&config)?).await?;
+            check_run_keys(&config, &controller).await?;
             SettingsChange::Replace(Box::new(settings))
         }
         _ => SettingsChange::Adjust { enabled, sample_ratio },
@@ -74,6 +75,26 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Fails if the key of `config` would replace the one that a running run needs. A worker has one key.
+async fn check_run_keys(config: &Config, controller: &ControllerClient) -> anyhow::Result<()> {
+    let key = Key::load(&config.masking.key_file)?;
+    let has_other_key = |policy: &ActivePolicy| {
+        Policy::parse_stored(&policy.text)
+            .is_ok_and(|stored| Masker::new(&key, &stored).fingerprint() != policy.fingerprint)
+    };
+    let runs = controller.list_runs().await?;
+    // The controller itself refuses any change under a run without an end.
+    let mut runs = runs.iter().filter(|run| run.is_running() && run.end.is_some());
+    if let Some(run) = runs.find(|run| has_other_key(&run.policy)) {
+        anyhow::bail!(
+            "masking.key_file is not the key of run {0}, which is still running: use `shadowtee run \
+             stop {0} --wait` or `shadowtee run cancel {0}`, and apply again",
+            run.id
+        );
+    }
+    Ok(())
 }
 
 /// Reads the key and the policy that `config` names.

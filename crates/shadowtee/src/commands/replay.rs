@@ -57,8 +57,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         run.spec.compare = config.compare.clone();
     }
     let run_id = run.id;
-    std::fs::create_dir_all(&config.cluster.data_directory)?;
-    let directory = tempfile::TempDir::with_prefix_in("replay-", &config.cluster.data_directory)?;
+    let parent_directory = config.cluster.data_directory.join("replay");
+    std::fs::create_dir_all(&parent_directory)?;
+    let directory =
+        tempfile::TempDir::with_prefix_in(super::calibrate::OVERLAY_PREFIX, parent_directory)?;
     let replay = SessionReplay {
         run,
         generations: controller.list_generations().await?,

@@ -88,11 +88,14 @@ async fn fetches_resumes_repairs_and_expires_a_copy() {
     let mut newer_generation = generation.clone();
     newer_generation.directory.set_file_name("29990101T000000Z-0");
     for generations in [&[][..], &[generation.clone(), newer_generation.clone()]] {
-        store.remove_unlisted_copies(generations).unwrap();
+        store.remove_unlisted_copies(generations, &[]).unwrap();
         assert!(copy.directory().exists());
     }
+    store.remove_unlisted_copies(&[], std::slice::from_ref(&generation)).unwrap();
+    assert!(!copy.directory().exists());
+    store.get_snapshot(&generation).await.unwrap();
     for store in [&store, &fixture.builder.store] {
-        store.remove_unlisted_copies(std::slice::from_ref(&newer_generation)).unwrap();
+        store.remove_unlisted_copies(std::slice::from_ref(&newer_generation), &[]).unwrap();
     }
     assert_eq!(
         (fs::read_dir(store.directory()).unwrap().count(), original.directory().exists()),

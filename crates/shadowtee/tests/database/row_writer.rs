@@ -138,6 +138,8 @@ async fn restores_a_row_that_violates_a_constraint_that_is_not_valid() {
     let shadow = fixture.start_shadow().await;
     shadow.query("ALTER DOMAIN amount ADD CHECK (VALUE > 0) NOT VALID").await;
     let mut stream = shadow.database.get_first_database().open_change_stream().await.unwrap();
+    let reader = shadow.connect().await;
+    reader.batch_execute("BEGIN; TABLE items").await.unwrap();
     for _ in 0..2 {
         let mut writer = shadow.database.get_first_database().open_row_writer().await.unwrap();
         shadow.query("UPDATE items SET price = 1, stock = 1").await;

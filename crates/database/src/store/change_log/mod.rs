@@ -145,6 +145,11 @@ impl SnapshotStore {
         })
     }
 
+    /// Deletes the segment of the generation at `timestamp`.
+    pub(super) fn remove_segment(&self, timestamp: Timestamp) -> Result<()> {
+        self.remove_change_files(|name| name.split('.').next() == Some(&timestamp.0.to_string()))
+    }
+
     /// Ends every segment that a stopped follower was to continue.
     pub fn end_paused_changes(&self) -> Result<()> {
         self.remove_change_files(|name| name.ends_with(PAUSED_EXTENSION))
@@ -153,7 +158,11 @@ impl SnapshotStore {
     fn remove_change_files(&self, is_removed: impl Fn(&str) -> bool) -> Result<()> {
         for path in list_directory(&self.directory.join(CHANGES_DIRECTORY))? {
             if is_removed(get_name(&path)) {
-                fs::remove_file(&path).describe_path("remove", &path)?;
+                // `snapshot remove` and the snapshot node can delete the same file.
+                match fs::remove_file(&path) {
+                    Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+                    result => result.describe_path("remove", &path)?,
+                }
             }
         }
         Ok(())

@@ -30,16 +30,19 @@ fn open_store(directory: &Path) -> SnapshotStore {
     SnapshotStore { directory: directory.into(), credentials_directory: None }
 }
 
-fn open_reader(store: &SnapshotStore, time: u64) -> ChangeLogReader {
-    let generation = Generation {
+fn build_generation(store: &SnapshotStore, time: u64) -> Generation {
+    Generation {
         id: GenerationId(1),
         timestamp: Timestamp(time),
         fingerprint: Fingerprint::default(),
-        directory: store.directory.join("name"),
+        directory: store.directory.join(format!("name-{time}")),
         server_address: None,
         size_bytes: 0,
-    };
-    store.open_change_log_reader(&generation).unwrap()
+    }
+}
+
+fn open_reader(store: &SnapshotStore, time: u64) -> ChangeLogReader {
+    store.open_change_log_reader(&build_generation(store, time)).unwrap()
 }
 
 fn append_transactions(writer: &mut ChangeLogWriter, times: &[u64], byte_count: usize) {
@@ -139,4 +142,25 @@ async fn staged_parts_get_the_timestamp_of_their_commit() {
     append_transactions(&mut writer, &[11], 3);
     let batch = open_reader(&store, 10).read_batch().await.unwrap();
     assert_eq!(batch.transactions, [1, 2, 3].map(|byte_count| create_transaction(11, byte_count)));
+}
+
+#[test]
+fn a_removed_generation_keeps_its_segment_only_while_an_earlier_one_remains() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let generations = [10, 20].map(|time| build_generation(&store, time));
+    let get_path = |it: &Generation| directory.path().join(get_segment_path(it.timestamp));
+    fs::create_dir(directory.path().join(CHANGES_DIRECTORY)).unwrap();
+    for generation in &generations {
+        fs::create_dir(&generation.directory).unwrap();
+        fs::write(get_path(generation), "").unwrap();
+    }
+    for remaining_count in [1, 0] {
+        let (remaining, removed) = generations.split_at(remaining_count);
+        store.remove_generations(removed, remaining).unwrap();
+        for generation in &generations {
+            assert_eq!(generation.directory.exists(), remaining.contains(generation));
+            assert_eq!(get_path(generation).exists(), remaining_count > 0);
+        }
+    }
 }

@@ -53,7 +53,14 @@ pub async fn check_cluster(option: &ConfigOption) -> Vec<Check> {
 /// Returns the address of a controller or log node that accepts a connection.
 async fn find_listening_node(config: &Config) -> Option<&str> {
     let controllers = config.controllers.values().map(|node| node.address.as_str());
-    let addresses = controllers.chain(config.log_nodes.values().map(|node| node.address.as_str()));
+    let log_nodes = config.log_nodes.values().map(|node| node.address.as_str());
+    find_listening_address(controllers.chain(log_nodes)).await
+}
+
+/// Returns the first of `addresses` that accepts a connection.
+pub async fn find_listening_address<'a>(
+    addresses: impl Iterator<Item = &'a str>,
+) -> Option<&'a str> {
     let attempts = addresses.map(async |address| {
         let connection = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
         matches!(connection, Ok(Ok(_))).then_some(address)

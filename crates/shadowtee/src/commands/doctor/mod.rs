@@ -8,6 +8,7 @@ use std::process::ExitCode;
 
 use serde::Serialize;
 
+pub use self::cluster::find_listening_address;
 use super::options::ConfigOption;
 use super::output::print_json;
 

@@ -1,5 +1,7 @@
 //! `shadowtee snapshot create`
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -33,7 +35,10 @@ pub async fn create_generation(admin: &Admin, json: bool) -> anyhow::Result<()> 
     let started_at = Instant::now();
     let store = SnapshotStore::new(&admin.config);
     // Only the node's follower gives a generation with a change log.
-    if store.is_served() && describe_follow_problems(&admin.config).await?.is_none() {
+    if store.has_served()
+        && store.is_served()
+        && describe_follow_problems(&admin.config).await?.is_none()
+    {
         store.request_cut()?;
         tokio::select! {
             result = wait_for_cut(&store) => result?,
@@ -55,6 +60,7 @@ pub async fn create_generation(admin: &Admin, json: bool) -> anyhow::Result<()> 
         );
         return Ok(());
     }
+    check_user(&admin.config.cluster.data_directory)?;
     let builder = create_builder(admin).await?;
     let create = async { register_snapshot(admin, &builder.create_snapshot().await?).await };
     let generation = tokio::select! {
@@ -83,6 +89,22 @@ pub async fn create_generation(admin: &Admin, json: bool) -> anyhow::Result<()> 
         report.table_count,
         ByteSize(generation.size_bytes),
     );
+    Ok(())
+}
+
+/// Fails for root if the nodes in `data_directory` run as another user, who could not read its snapshot.
+fn check_user(data_directory: &Path) -> anyhow::Result<()> {
+    let mut paths =
+        ["snapshots", "worker", "log", ""].map(|name| data_directory.join(name)).into_iter();
+    if let Some((owner_id @ 1.., path)) =
+        paths.find_map(|path| Some((path.metadata().ok()?.uid(), path)))
+        && rustix::process::geteuid().is_root()
+    {
+        bail!(
+            "{} belongs to user {owner_id}, who cannot read a snapshot of root: run the command as that user",
+            path.display()
+        );
+    }
     Ok(())
 }
 

@@ -95,11 +95,17 @@ async fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Command::Remove { id } => {
             let generations = admin.controller.list_generations().await?;
             let generation = generations.iter().find(|generation| generation.id == id);
-            remove_generation(
-                &admin,
-                generation.with_context(|| format!("there is no generation {id}"))?,
-            )
-            .await?;
+            let generation = generation.with_context(|| format!("there is no generation {id}"))?;
+            let store = SnapshotStore::new(&admin.config);
+            let is_local = store
+                .find_directory(generation)
+                .is_some_and(|it| it.starts_with(store.directory()));
+            remove_generation(&admin, generation).await?;
+            if !is_local {
+                print_diagnostic!(
+                    "Its files are not on this host. `snapshot serve` deletes them on theirs."
+                );
+            }
             if arguments.json {
                 print_json(&json!({ "removed": id }))?;
             } else {
@@ -141,8 +147,7 @@ async fn remove_generation(admin: &Admin, generation: &Generation) -> anyhow::Re
     let remaining = admin.controller.list_generations().await;
     run_blocking(move || {
         store.remove_snapshot(&generation)?;
-        let oldest_timestamp = remaining?.iter().map(|generation| generation.timestamp).min();
-        Ok(store.remove_changes_before(oldest_timestamp.unwrap_or(generation.timestamp))?)
+        Ok(store.remove_generations(&[generation], &remaining?)?)
     })
     .await
 }

@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use shadowtee_cluster::{ClusterStatus, Generation};
-use shadowtee_database::SnapshotStore;
+use shadowtee_cluster::{ClusterStatus, ControllerClient, Generation};
+use shadowtee_database::{SnapshotStore, run_blocking};
 use shadowtee_rpc::{Role, Server, Transport};
 use shadowtee_snapshot::{
     Generator, LossDetector, ScheduleInput, SnapshotError, find_cut_reason,
@@ -19,6 +19,7 @@ use crate::commands::options::Admin;
 use crate::commands::shutdown::listen_for_shutdown;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const DELETION_INTERVAL: Duration = Duration::from_secs(5);
 /// After a failed cut, production gets this much rest, or `min_interval` if that is shorter.
 const MAX_RETRY_INTERVAL: Duration = Duration::from_mins(1);
 
@@ -42,6 +43,7 @@ pub async fn serve_snapshots(admin: &Admin, problem_sender: &ProblemSender) -> a
         let _stop_guard = stop_guard;
         shutdown.await;
     });
+    tokio::spawn(delete_removed_generations(admin.controller.clone(), store.clone()));
     let Some(mut generator) = Box::pin(start_generator(admin, problem_sender, &stop)).await? else {
         return Ok(());
     };
@@ -188,6 +190,27 @@ impl Scheduler<'_> {
             self.generator.follow_during(register_snapshot(self.admin, &snapshot)).await?;
         tracing::info!("generation {} is {}", generation.id, snapshot.name());
         Ok(())
+    }
+}
+
+/// Deletes the files of the generations that were removed from any host. Never returns.
+async fn delete_removed_generations(controller: ControllerClient, store: SnapshotStore) {
+    let mut last_deleted = None;
+    loop {
+        let delete = async {
+            let removed = controller.list_removed_generations().await?;
+            let (store, last_removed) = (store.clone(), removed.last().cloned());
+            if last_removed != last_deleted {
+                let remaining = controller.list_generations().await?;
+                run_blocking(move || store.remove_generations(&removed, &remaining)).await?;
+                last_deleted = last_removed;
+            }
+            anyhow::Ok(())
+        };
+        if let Err(error) = delete.await {
+            tracing::warn!("cannot delete the removed generations yet: {error:#}");
+        }
+        tokio::time::sleep(DELETION_INTERVAL).await;
     }
 }
 

@@ -14,11 +14,12 @@ use crate::commands::calibrate::OVERLAY_PREFIX;
 
 /// The directories in which shadowtee keeps data. Each may be a symbolic link or a mount point, and
 /// may also hold the files of other programs.
-pub const SUBDIRECTORIES: [(&str, &str); 7] = [
+pub const SUBDIRECTORIES: [(&str, &str); 8] = [
     ("log", "captures and verdicts"),
     ("snapshots", "snapshots"),
     ("worker", "overlays and the services' output"),
     ("calibrate", "overlays of an interrupted calibration"),
+    ("replay", "overlays of an interrupted `shadowtee replay`"),
     ("controller", "runs and settings"),
     ("agent", "agents' sockets"),
     ("output", "nodes' output"),
@@ -38,7 +39,7 @@ fn is_own_entry(config: &Config, subdirectory: &str, path: &Path) -> bool {
     let name = path.file_name().and_then(|name| name.to_str()).unwrap_or_default();
     match subdirectory {
         "snapshots" => SnapshotStore::is_own_entry(name),
-        "calibrate" => name.starts_with(OVERLAY_PREFIX),
+        "calibrate" | "replay" => name.starts_with(OVERLAY_PREFIX),
         "output" => {
             let node = name.strip_suffix(".log").and_then(|stem| stem.split_once('.'));
             let has_role = |(role, _)| ROLE_FILES.iter().any(|&(known, _)| known == role);

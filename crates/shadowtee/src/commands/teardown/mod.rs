@@ -16,6 +16,7 @@ use shadowtee_log::{SpanStore, StoreUse};
 use shadowtee_logging::{print_diagnostic, print_status};
 
 use self::entries::{SUBDIRECTORIES, remove_own_entries};
+use super::doctor::find_listening_address;
 use super::options::ConfigOption;
 use super::output::{print_json, print_table};
 
@@ -92,7 +93,11 @@ async fn find_objects(
     directories.iter().try_for_each(|directory| store_use.add_node(directory))?;
     // The configuration of a drained host may not list the nodes that have taken over.
     let mut names = config.log_nodes.keys().chain(&store_use.member_names);
-    if !arguments.object_store && names.any(|name| !config.get_node_directory("log", name).exists())
+    let has_remote_node = names.any(|name| !config.get_node_directory("log", name).exists());
+    // This directory is locked, so a node that listens has moved away from it.
+    let addresses = config.log_nodes.values().map(|node| node.address.as_str());
+    if !arguments.object_store
+        && (has_remote_node || find_listening_address(addresses).await.is_some())
     {
         print_diagnostic!(
             "The object store is left alone, because log nodes on other hosts use it. To remove the \
