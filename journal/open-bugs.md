@@ -10,10 +10,10 @@ An empty cell means that no test shows what is open.
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | L1 | A virtual machine that is restored with its memory looks like a paused one, so it votes with an old disk. Only the hypervisor's generation ID differs. Two lost disks and `--trust-disk` can lose entries too. | `promises/known_l1_restored_memory_votes.py` |
-| LOGBUG-8, in part | The last entry, or one of the 30 s before a power loss of every replica, looks like a torn write if it is corrupt everywhere, and ends the log. The file `committed` is not synced. |  |
-| ADMIN-13, in part | A parent that was restored alone repeats its split only if the child answers within 5 s. Otherwise the child's captures are unreadable, and `status` names it. |  |
+| LOGBUG-8, in part | The last entry, or one of the 30 s before a power loss of every replica, looks like a torn write if it is corrupt everywhere, and ends the log. The file `committed` is not synced. | `a_last_entry_that_is_corrupt_on_every_replica_is_not_replaced` |
+| ADMIN-13, in part | A parent that was restored alone repeats its split only if the child answers within 5 s. Otherwise the child's captures are unreadable, and `status` names it. | `operations/restored_parent_loses_stopped_child.py` |
 | ADMIN-2, in part | After a restore has undone a split, a running tee is written off as `gateway_lost`. |  |
-| MAINT-1, in part | After a restore of the log, a finished run's requests stay pending, because the controller never reopens a run. The gate fails. |  |
+| MAINT-1, in part | After a restore of the log, a finished run's requests stay pending, because the controller never reopens a run. The gate fails. | `operations/restored_log_leaves_finished_run_pending.py` |
 | REVIEW-23, in part | A controller whose file lists only the nodes of a duplicate group cannot detect it. `capture export` and `ledger` read the duplicate if they reach it first. |  |
 | UPKEEP-4, in part | `teardown` of a former directory deletes the object store if no log address of its file accepts a connection. |  |
 | L2 | The snapshot node is not replicated. Sessions of a lost generation are `overlay_lost` on a worker without a copy. | `promises/known_l2_generation_of_other_worker.py` |
@@ -56,10 +56,10 @@ An empty cell means that no test shows what is open.
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| MAINT-3, in part | A restored controller takes the kill switch from an agent, so it is undone if no agent has kept its process or its `settings.json`. |  |
+| MAINT-3, in part | A restored controller takes the kill switch from an agent, so it is undone if no agent has kept its process or its `settings.json`. | `a_restored_controller_keeps_the_kill_switch_without_an_agent` |
 | UPKEEP-1 | A dictionary's expiry is fixed at its training, so after `retention_age` is lowered it keeps fragments of purged captures for up to a sixteenth of the former value. | `operations/dictionary_outlives_retention.py` |
 | UPKEEP-8, in part | The controller's log is purged only by size, so it keeps the `environment` values that earlier builds stored in clear. | `operations/erasure_leaves_environment_and_service_logs.py` |
-| UPKEEP-6, in part | A generation that a restored controller lacks stays on disk. A worker that missed the removal of the newest generation keeps its copy until the next. |  |
+| UPKEEP-6, in part | A generation that a restored controller lacks stays on disk. A worker that missed the removal of the newest generation keeps its copy until the next. | `a_worker_that_missed_the_last_removal_deletes_its_copy` |
 | S1, in part | Without `known_keys`, a key is stored if it is an English word, has 3 letters, or contains a common word. | `a_key_that_is_a_name_and_an_english_word_is_tokenized_without_known_keys` |
 | S2, in part | A cleared boolean that JSON or a form has only when true, or an undeclared one of Protocol Buffers, shows its value by its presence. | `a_boolean_that_json_omits_if_false_is_stored_alike_for_both_values` |
 | S3, in part | The detectors do not find names, addresses or bare numbers in a kept field. Tokenizing them would undo `keep`. | `a_name_in_a_kept_field_is_tokenized` |

@@ -131,10 +131,7 @@ impl Call {
     /// Turns the kill switch on if the agent has it from settings that the controllers have lost.
     async fn restore_kill_switch(&self, heartbeat: &AgentHeartbeat) -> Result<(), Status> {
         let Some(version) = heartbeat.disabled_version else { return Ok(()) };
-        let is_lost = |state: &State| {
-            (state.settings.as_ref())
-                .is_some_and(|active| active.settings.capture.enabled && active.version <= version)
-        };
+        let is_lost = |state: &State| state.has_lost_kill_switch(version);
         if !self.controller.group.read_state(is_lost)
             || !self.controller.read_state(is_lost).await?
         {

@@ -33,6 +33,9 @@ pub struct State {
     /// The settings version that activated the fingerprint of `settings`, if that is an earlier one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     fingerprint_version: Option<u64>,
+    /// The last settings version that turned the kill switch off.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    enabled_version: Option<u64>,
     /// Oldest first. The last one belongs to `settings`.
     policy_periods: Vec<PolicyPeriod>,
     /// Ordered by timestamp.

@@ -38,6 +38,12 @@ impl State {
         self.policy_periods.iter().any(|period| period.start.is_some())
     }
 
+    /// Whether copying is enabled, although nothing has resumed it after `disabled_version`.
+    pub fn has_lost_kill_switch(&self, disabled_version: u64) -> bool {
+        self.settings.as_ref().is_some_and(|active| active.settings.capture.enabled)
+            && self.enabled_version <= Some(disabled_version)
+    }
+
     /// Returns the active fingerprint, with the settings version that activated it.
     pub fn get_fingerprint_activation(&self) -> Option<ActiveFingerprint> {
         let active = self.settings.as_ref()?;
@@ -77,6 +83,11 @@ impl State {
         self.fingerprint_version = fingerprint_version;
         // The log is ahead only if the controllers have lost their state.
         let version = version.max(log_version) + 1;
+        if settings.capture.enabled
+            && self.settings.as_ref().is_some_and(|it| !it.settings.capture.enabled)
+        {
+            self.enabled_version = Some(version);
+        }
         self.settings = Some(VersionedSettings { version, settings });
         Ok(version)
     }

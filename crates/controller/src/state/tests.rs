@@ -211,6 +211,19 @@ fn the_kill_switch_does_not_raise_the_version_of_the_fingerprint() {
 }
 
 #[test]
+fn only_enabling_supersedes_an_agents_kill_switch() {
+    let mut state = State::default();
+    for fingerprint_byte in 1..=3 {
+        activate_policy(&mut state, fingerprint_byte, 0).unwrap();
+        assert!(state.has_lost_kill_switch(2));
+    }
+    for enabled in [Some(false), Some(true)] {
+        change_settings(&mut state, SettingsChange::Adjust { enabled, sample_ratio: None });
+        assert!(!state.has_lost_kill_switch(4));
+    }
+}
+
+#[test]
 fn a_run_loses_the_partitions_of_a_split_that_a_restore_has_undone() {
     let (mut state, run) = (build_state_with_live_run(), RunId(1));
     let expected = state.runs[&run].partitions.clone();

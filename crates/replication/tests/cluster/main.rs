@@ -258,6 +258,38 @@ async fn an_entry_that_is_corrupt_on_every_replica_costs_no_later_one() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the group is active without the entry")]
+async fn a_last_entry_that_is_corrupt_on_every_replica_is_not_replaced() {
+    let mut cluster = Cluster::new(3, 3);
+    (cluster.options.checkpoint_interval_bytes, cluster.options.segment_bytes) =
+        (u64::MAX, 1 << 20);
+    for index in 0..3 {
+        cluster.start_node(index).await;
+    }
+    cluster.write_commands(1).await;
+    let serial = *cluster.acknowledged.last_key_value().unwrap().1;
+    let pattern = [&[1], &build_command(serial)[..]].concat();
+    for index in 0..3 {
+        cluster.assert_complete(index).await;
+    }
+    for index in 0..3 {
+        cluster.stop_node(index).await;
+    }
+    for index in 0..3 {
+        // This also removes the empty entries of later elections.
+        let path = &cluster.list_files(index, ".open")[0];
+        let bytes = fs::read(path).unwrap();
+        let offset = bytes.windows(pattern.len()).position(|it| it == pattern).unwrap();
+        fs::write(path, &bytes[..=offset]).unwrap();
+        cluster.start_node(index).await;
+    }
+    // A replica that noticed the loss would keep consulting its peers, and this would time out.
+    cluster.wait_until_active(0).await;
+    let has_entry = cluster.get_group(0).read_state(|history| !history.0.is_empty());
+    assert!(has_entry, "the group is active without the entry");
+}
+
+#[tokio::test]
 async fn a_peer_that_has_not_applied_an_entry_does_not_deny_it() {
     let mut cluster = Cluster::new(3, 3);
     (cluster.options.checkpoint_interval_bytes, cluster.options.cache_bytes) = (u64::MAX, 0);

@@ -100,3 +100,15 @@ async fn a_restored_controller_takes_the_kill_switch_from_an_agent() {
         wait_for_cache("/capture/enabled", true.into()).await;
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "copying is enabled")]
+async fn a_restored_controller_keeps_the_kill_switch_without_an_agent() {
+    let mut cluster = start_cluster(SETTINGS).await;
+    change_disk(&mut cluster, "cp -a controller backup");
+    cluster.apply_settings().await;
+    assert!(cluster.run(&["apply", "--disable"]).await.status.success());
+    change_disk(&mut cluster, "rm -r controller && mv backup controller");
+    cluster.apply_settings().await;
+    assert!(!cluster.get_status().await.is_capture_enabled, "copying is enabled");
+}
