@@ -1,4 +1,4 @@
-"""STORE-1: every lane fails on a NOT VALID constraint if the service has an open read transaction.
+"""CONSTRAINT-1: every lane fails on a NOT VALID check if the service has an open read transaction.
 
 Trigger:  a table has a CHECK that is NOT VALID. The service reads it on a connection without
           autocommit, which is psycopg2's default, and so keeps its ACCESS SHARE lock.

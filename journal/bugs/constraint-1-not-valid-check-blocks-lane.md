@@ -1,4 +1,4 @@
-# A `NOT VALID` check failed every lane beside an open read transaction
+# A `NOT VALID` check failed every lane beside an open read transaction (CONSTRAINT-1)
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** Production's own version had 12 of 12 verdicts inconclusive.
