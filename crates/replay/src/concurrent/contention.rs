@@ -269,6 +269,14 @@ impl Contention {
             && linked_routes.all(|entry| entry.0 == route)
     }
 
+    /// Whether the effect is unpaired, and shares a rare value with this write, which was in progress.
+    pub fn is_linked_write(&self) -> bool {
+        self.effect.state.get() == EffectState::Unpaired
+            && self.is_linked
+            && self.is_write
+            && self.lateness.is_zero()
+    }
+
     /// Whether the effect is unpaired, and shares no rare value with a request in progress, such as this one.
     pub fn is_unlinked(&self) -> bool {
         self.effect.state.get() == EffectState::Unpaired

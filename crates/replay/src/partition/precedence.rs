@@ -356,6 +356,11 @@ impl Partition {
         // a race only if the control has such differences too.
         let has_unreached_effect =
             screened.list_own_effects().any(|found| !has_target(&reexecution, found));
+        // A write that does nothing alone may lack the row of the other request that its effect names.
+        let has_unreached_effect = has_unreached_effect
+            || history.has_unlogged_access
+                && round.list_observations().all(|side| side.effects.is_empty())
+                && screened.contentions.iter().any(Contention::is_linked_write);
         let is_unreproduced = (history.has_unlogged_access || lacks_other_rows)
             && !history.has_unreproduced_control
             && (lone_side == Some(Side::Candidate) || has_unreached_effect)
