@@ -28,7 +28,8 @@ An empty cell means that no test shows what is open.
 | M6 | A tokenized input cannot select its real branch, so a regression there matches. The input is only listed under Untested. | `reports/masked_order_and_prefix.py` |
 | WIRE-3 = AUDIT-12, in part | Only a route's slowest calls are delayed, by three quarters of their latency. A timeout above that matches, as does any for a call below 250 ms, without context or after the response. A body's pauses are not recorded. A removed timeout (RELAY-6) matches without a control or after the response. | `connectors/short_timeout_of_call_without_context_matches.py` |
 | M5 | Only a route's first 256 matches, one more each second and 1% are executed again, and earlier matches are not revised. | `verdicts/unsampled_regression_matches.py` |
-| AUDIT-6, in part | Lanes omit a table whose changes the migrated schema refuses, so a regression that needs another writer's rows in that table matches. |  |
+| AUDIT-6, in part | Lanes omit a table whose changes the migrated schema refuses, so a regression that needs another writer's rows in that table matches. So does any such regression from the change log's end until the next generation. |  |
+| TIMER-5 | A lane declines a request that shares an identifier with an omitted change, and its match stands. | `reviews/request_linked_to_omitted_table_matches.py` |
 | AUDIT-7, in part | A cache that another writer's change has outdated is cleared by the lane's restart. Unless a call shows it, `decide_after_clean_round` (`diff/src/decision.rs`) returns a match. |  |
 | LEDGER-1, in part | A race is not counted in a transaction that refers to a key generated in the sandbox, since the lane has production's key. |  |
 | LEDGER-7, in part | As WORKLOAD-3, after an accepted difference in rows that is no insert or changed column. |  |
@@ -97,7 +98,6 @@ An empty cell means that no test shows what is open.
 | B2, in part | A lane lacks an update or delete that only the candidate made, and other sessions' inserts of that kind. Its mismatch stands if the concurrent replay did not reproduce production. |  |
 | PATCH-2, in part | A lane restores a session's own candidate-only row although another session has deleted it. A suspect that reads it is `state`. | `reviews/stale_candidate_insert.py` |
 | PATCH-4 | A lane outdates a cache with a monotonic expiry, and since the fix of AUDIT-7 that is `not_reproduced` if a call shows it. | `reviews/expiring_cache_fails_gate.py` |
-| PATCH-7 | From the change log's end until the next generation, sampled matches are `state`, which fails a short run's coverage. | `reviews/new_partition_fails_own_version.py` |
 | AUDIT-10, in part | `reorder_window` lets a request overlap an earlier write, and only the slower side sees the row. The sign test exempts only a read that shares a rare value with that write. |  |
 | REVIEW-14, in part | A duration that changes by less than the rest of the request takes, and by more than it varies, needs a `generated` rule. | `a_duration_may_change_by_less_than_the_rest_of_the_request_takes` |
 | GROUP-1, in part | By the code, a backend that uses both `NOTIFY` and `pg_notify` on one channel has a call reported twice if it commits during a read. |  |

@@ -6,7 +6,7 @@
 - **Cause:** No lane had those states, so the run continued like one without a change log, and did not say so.
 - **Fix:** If a migrated candidate refuses production's changes, the lane applies them table by table. New lanes omit the
   refused tables on both sides, and treat them like a store without a change log. The 40 requests are then mismatches.
-  After the change log's end, a match that a lane should check is `state`, as it is while the log stands still.
+- **Partly open:** After the change log's end, matches still stand unverified. Making them `state` was tried and undone (PATCH-7).
 - **Cost:** One start of each lane for each omitted table. A regression that needs another writer's rows in an omitted table
-  still matches. Sampled matches are inconclusive from a change of production's schema until the next generation.
-- **Test:** `tests/cases/core/lost_lanes_pass_gate.py`, also with `--partition`
+  still matches.
+- **Test:** `tests/cases/core/lost_lanes_pass_gate.py`. With `--partition` it shows the open part.

@@ -18,6 +18,8 @@ use crate::pair::{Findings, Pair, Relation, TimeTolerance};
 use crate::profile::{Inputs, ReuseCheck, Variation};
 use crate::scope::{Notes, Scope};
 
+/// A shorter value occurs in a call by chance.
+const MIN_SEARCHED_TERM_LENGTH: usize = 4;
 /// A request with more deviations is executed again, whatever is learned about them.
 const MAX_DEVIATION_COUNT: usize = 64;
 
@@ -103,13 +105,14 @@ impl Screening {
         };
         let deviations = (self.candidate.deviations.iter())
             .filter(|found| found.field.contains(SHARED_CALL_SUFFIX) && !is_explained(found));
-        let mut sides = deviations.flat_map(|found| &found.terms).filter_map(|term| {
-            match [&term.actual, &term.reference].map(is_sent) {
+        let terms = (deviations.flat_map(|found| &found.terms))
+            .filter(|term| term.actual.len().min(term.reference.len()) >= MIN_SEARCHED_TERM_LENGTH);
+        let mut sides =
+            terms.filter_map(|term| match [&term.actual, &term.reference].map(is_sent) {
                 [false, true] => Some(Side::Candidate),
                 [true, false] => Some(Side::Control),
                 _ => None,
-            }
-        });
+            });
         sides.next().filter(|&first| sides.all(|side| side == first))
     }
 

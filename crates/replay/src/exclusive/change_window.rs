@@ -97,10 +97,6 @@ impl ChangeWindow {
         self.complete_through < time && !self.has_ended && self.byte_count < MAX_BYTES
     }
 
-    pub fn has_ended_before(&self, time: Timestamp) -> bool {
-        self.has_ended && self.complete_through < time
-    }
-
     pub fn complete_through(&self) -> Timestamp {
         self.complete_through
     }

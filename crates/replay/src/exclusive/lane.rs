@@ -81,7 +81,7 @@ pub(crate) struct Lane {
     omitted_values: OmittedValues,
     /// When `window` last grew, or was long enough.
     advanced_at: Instant,
-    /// Whether the last request had no state only because the change log was behind or had ended.
+    /// Whether the last request had no state only because the change log, which has not ended, was behind.
     is_stalled: bool,
     /// Whether it has sent a request since it last applied production's changes.
     has_sent_request: bool,
@@ -432,7 +432,6 @@ impl Lane {
                 return Ok(range);
             }
         }
-        self.is_stalled = self.window.has_ended_before(end);
         Ok(self.find_states(subject))
     }
 
