@@ -28,20 +28,20 @@ An empty cell means that no test shows what is open.
 | M6 | A tokenized input cannot select its real branch, so a regression there matches. The input is only listed under Untested. | `reports/masked_order_and_prefix.py` |
 | WIRE-3 = AUDIT-12, in part | Only a route's slowest calls are delayed, by three quarters of their latency. A timeout above that matches, as does any for a call below 250 ms, without context or after the response. A body's pauses are not recorded. A removed timeout (RELAY-6) matches without a control or after the response. | `connectors/short_timeout_of_call_without_context_matches.py` |
 | M5 | Only a route's first 256 matches, one more each second and 1% are executed again, and earlier matches are not revised. | `verdicts/unsampled_regression_matches.py` |
-| AUDIT-6, in part | Lanes omit a table whose changes the migrated schema refuses, so a regression that needs another writer's rows in that table matches. So does any such regression from the change log's end until the next generation. |  |
+| AUDIT-6, in part | Lanes omit a table whose changes the migrated schema refuses, so a regression that needs another writer's rows in that table matches. So does any such regression from the change log's end until the next generation. | `core/regression_on_omitted_table_matches.py` |
 | TIMER-5 | A lane declines a request that shares an identifier with an omitted change, and its match stands. | `reviews/request_linked_to_omitted_table_matches.py` |
-| AUDIT-7, in part | A cache that another writer's change has outdated is cleared by the lane's restart. Unless a call shows it, `decide_after_clean_round` (`diff/src/decision.rs`) returns a match. |  |
-| LEDGER-1, in part | A race is not counted in a transaction that refers to a key generated in the sandbox, since the lane has production's key. |  |
-| LEDGER-7, in part | As WORKLOAD-3, after an accepted difference in rows that is no insert or changed column. |  |
+| AUDIT-7, in part | A cache that another writer's change has outdated is cleared by the lane's restart. Unless a call shows it, `decide_after_clean_round` (`diff/src/decision.rs`) returns a match. | `core/outdated_cache_in_response_matches.py` |
+| LEDGER-1, in part | A race is not counted in a transaction that refers to a key generated in the sandbox, since the lane has production's key. | `core/race_with_generated_key_passes_gate.py` |
+| LEDGER-7, in part | As WORKLOAD-3, after an accepted difference in rows that is no insert or changed column. | `core/accepted_delete_demotes_mismatch.py` |
 | RECORD-4, in part | Without a change log, a wrong response that needs another session's write is a counted match within `call_window` after the session's own write, because a race with that write's late work looks the same. | `verdicts/own_write_excuses_wrong_response.py` |
 | WORKLOAD-3 | A write that was over budget sets `has_unpatched_rows`. `weigh_session_result` (`replay/src/partition/precedence.rs`) then prefers the session replay, so a lane's mismatch becomes a match or inconclusive. | `verdicts/skipped_write_demotes_mismatch.py` |
 | M7 | A candidate that fails at random, or only in a process that has served many requests, is no mismatch. The sign test needs 24 cases, and a control. | `verdicts/warm_process_regression_passes_gate.py` |
 | M8, in part | The sign test counts a row once, so lost updates of fewer than 24 rows pass. | `verdicts/lost_update_of_one_row_passes_gate.py` |
-| AUDIT-3, in part | A job with a period above the probe's 1.5 s is not known as background. A contender that inserts into its table, or that is not compared, explains its wrong write. |  |
+| AUDIT-3, in part | A job with a period above the probe's 1.5 s is not known as background. A contender that inserts into its table, or that is not compared, explains its wrong write. | `core/insert_excuses_wrong_scheduled_job.py` |
 | M11, in part | A wrong write or call that looks like a background job's belongs to no request (`replay/src/background.rs`). A waiver for that job hides it. | `verdicts/write_like_background_job_matches.py` |
 | M3, in part | A wrong late row that shares no value with its request has no provable owner. The gate fails, and the request matches. | `verdicts/unlinked_late_row_matches.py` |
 | VERDICT-10, in part | The same for a repeated late write. On a route that writes only in some states, it fails the gate only from 24 requests on. | `verdicts/repeated_late_write_matches.py` |
-| TABLE-9, in part | As M3, for a late Kafka message. |  |
+| TABLE-9, in part | As M3, for a late Kafka message. | `stores/unlinked_late_kafka_message_matches.py` |
 | REVIEW-12, M9, VALUE-1, in part | Within a random value, the concurrent replay suspects only a byte of a response or call that has never varied. Rows, orders and constants between parts of varying length depend on sampling (M5). | `a_wrong_constant_between_parts_of_varying_length_is_found_without_sampling` |
 | M10, in part | A choice that is fixed for only some requests can be missed, since a field is tested again only after 32 equal values in a row. Requests before a finding stay matches. | `a_choice_that_is_fixed_for_every_other_request_is_found` |
 | VALUE-2, in part | A code from too few values shows only after 22 repeats, or after 24 draws if it is padded with zeros. | `a_code_from_too_few_values_is_found_in_a_short_run` |
@@ -49,9 +49,9 @@ An empty cell means that no test shows what is open.
 | RELAY-9, in part | The content coding of a call is not compared, nor that of a response without a control. A capture lacks production's. | `a_call_that_only_the_candidate_compresses_is_no_match` |
 | M14, in part | Without a control, nothing tells a revoked token from a forged one, so a removed revocation check matches. | `connectors/removed_revocation_check_matches_without_control.py` |
 | M15, VALUE-4, in part | Not compared: the signature in a call's `authorization` or a key that looks like one, the number of calls that a context-free recording answers, or a stub for a safe method, and calls to either without `baggage`, without a control, or with another number of path segments. A replica in `addresses` accepts writes. | `a_wrong_signature_of_a_call_is_no_match`, `connectors/stub_call_without_context_matches.py`, `a_replica_that_is_listed_in_addresses_refuses_writes` |
-| RESTORE-8, in part | A run does not know `context_free_routes`, so a withdrawn route's old recording answers an extra call, unless production's request called that endpoint too. |  |
+| RESTORE-8, in part | A run does not know `context_free_routes`, so a withdrawn route's old recording answers an extra call, unless production's request called that endpoint too. | `core/withdrawn_context_free_route_hides_new_call.py` |
 | EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too, or the run has none. | `connectors/late_stream_message_matches_without_control.py` |
-| M12, in part | A request that writes a large object is `unverified_rows`, and a migration's writes to one are not listed. |  |
+| M12, in part | A request that writes a large object is `unverified_rows`, and a migration's writes to one are not listed. | `database/large_object_content_is_not_compared.py`, `database/migration_of_large_object_is_not_listed.py` |
 
 ## Sensitive values
 
