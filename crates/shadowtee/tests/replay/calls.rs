@@ -24,6 +24,13 @@ fn check_process_name(process: &ProcessHandle, expected_name: &str) -> Result<()
     if name.trim() == expected_name { Ok(()) } else { Err(format!("the process is named {name}")) }
 }
 
+/// After SIGSTOP, the other threads of `process` run until the one that gets the signal is scheduled.
+fn check_threads_stopped(process: &ProcessHandle) -> Result<(), String> {
+    let threads = fs::read_dir(format!("/proc/{}/task", process.pid)).unwrap().flatten();
+    let mut statuses = threads.flat_map(|thread| fs::read_to_string(thread.path().join("status")));
+    statuses.find(|status| !status.contains("State:\tT")).map_or(Ok(()), Err)
+}
+
 fn find_waiting_service(worker_id: u32) -> Result<ProcessHandle, String> {
     let mut services = find_processes(worker_id, "service.py").into_iter();
     let service = services.find(|process| check_process_name(process, "waiting").is_ok());
@@ -32,7 +39,10 @@ fn find_waiting_service(worker_id: u32) -> Result<ProcessHandle, String> {
 
 fn resume_services_until_compared(fixture: &Fixture, worker_id: u32) {
     wait_until(|| {
-        find_waiting_service(worker_id).iter().for_each(|found| found.send_signal(Signal::USR2));
+        if let Ok(service) = find_waiting_service(worker_id) {
+            // The worker kills a service whose `request_timeout` expires.
+            service.try_send_signal(Signal::USR2);
+        }
         let ledger = fixture.cluster.read_json(&["report"])["ledger"].take();
         if ledger["compared"] == ledger["saved"] { Ok(()) } else { Err(ledger.to_string()) }
     });
@@ -143,6 +153,7 @@ fn a_call_that_times_out_while_the_interceptor_or_the_worker_is_paused_is_no_mis
         };
         let paused_process = find_processes(worker_id, "").into_iter().find(is_paused).unwrap();
         paused_process.send_signal(Signal::STOP);
+        wait_until(|| check_threads_stopped(&paused_process));
         service.send_signal(Signal::USR1);
         wait_until(|| check_process_name(&service, "timed-out"));
         paused_process.send_signal(Signal::CONT);

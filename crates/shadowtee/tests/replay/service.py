@@ -64,6 +64,17 @@ def set_process_name(name):
     pathlib.Path("/proc/self/comm").write_text(name)
 
 
+def wait_for_signal():
+    """Returns the call timeout of the next signal. An earlier wait may have got several signals."""
+    with contextlib.suppress(queue.Empty):
+        while True:
+            call_timeouts.get_nowait()
+    set_process_name("waiting")
+    timeout = call_timeouts.get()
+    set_process_name("resumed")
+    return timeout
+
+
 def is_valid_token(token):
     message, _, signature = token.rpartition(".")
     digest = hmac.digest(os.environ["JWT_SECRET"].encode(), message.encode(), "sha256")
@@ -189,9 +200,7 @@ class Handler(BaseHTTPRequestHandler):
         """
         timeout = None
         if VARIANT == "faulty":
-            set_process_name("waiting")
-            timeout = call_timeouts.get()
-            set_process_name("resumed")
+            timeout = wait_for_signal()
         try:
             call_provider("/provider/charge", self.body, self.baggage, timeout=timeout)
         except OSError:
@@ -202,9 +211,7 @@ class Handler(BaseHTTPRequestHandler):
     def handle_stall(self):
         """Counts. The faulty variant first waits for SIGUSR2, or counts twice."""
         if VARIANT == "faulty" and self.body["fault"] == "wait":
-            set_process_name("waiting")
-            call_timeouts.get()
-            set_process_name("resumed")
+            wait_for_signal()
         elif VARIANT == "faulty":
             self.handle_count()
         return self.handle_count()
