@@ -49,6 +49,7 @@ An empty cell means that no test shows what is open.
 | RELAY-9, in part | The content coding of a call is not compared, nor that of a response without a control. A capture lacks production's. | `a_call_that_only_the_candidate_compresses_is_no_match` |
 | M14, in part | Without a control, nothing tells a revoked token from a forged one, so a removed revocation check matches. | `connectors/removed_revocation_check_matches_without_control.py` |
 | M15, VALUE-4, in part | Not compared: the signature in a call's `authorization` or a key that looks like one, the number of calls that a context-free recording answers, or a stub for a safe method, and calls to either without `baggage`, without a control, or with another number of path segments. A replica in `addresses` accepts writes. | `a_wrong_signature_of_a_call_is_no_match`, `connectors/stub_call_without_context_matches.py`, `a_replica_that_is_listed_in_addresses_refuses_writes` |
+| TIMER-6 | A removed timeout matches if the provider stalls after its head. A client that leaves the body unread stays connected too. | `connectors/removed_body_timeout_matches.py` |
 | RESTORE-8, in part | A run does not know `context_free_routes`, so a withdrawn route's old recording answers an extra call, unless production's request called that endpoint too. | `core/withdrawn_context_free_route_hides_new_call.py` |
 | EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too, or the run has none. | `connectors/late_stream_message_matches_without_control.py` |
 | M12, in part | A request that writes a large object is `unverified_rows`, and a migration's writes to one are not listed. | `database/large_object_content_is_not_compared.py`, `database/migration_of_large_object_is_not_listed.py` |
@@ -113,6 +114,7 @@ An empty cell means that no test shows what is open.
 | B7 | Without a change log, nothing supplies a dropped copy's rows, so the rest of its session is `session_gap`. | `promises/known_b7_h1_session_gaps.py` |
 | B5 | A masked session token has another hash, so no lane reproduces its requests. Session replays are too slow for a live run. | `verdicts/hashed_session_token_is_inconclusive.py` |
 | B12 | No state reproduces a request with another's commit between its transactions, one more than 60 s behind its lane, or a session of over 8,192 requests. File times and monotonic lifetimes stay real. | `verdicts/commit_between_transactions_is_inconclusive.py` |
+| TIMER-2 | Since the fix of UPKEEP-9, any change of the fingerprint hides all earlier context-free calls. A service that needs one to start leaves its run pending. | `connectors/policy_edit_loses_startup_call.py` |
 | WIRE-4, WIRE-5, in part | A partition reads the context-free calls before the newest 1,024 for only 2 s, and up to 32 MiB. A busier route can displace a token's recording, or the 200 before a poll's 304s. The log has no index by route. |  |
 | WIRE-9 | The calls of a request with signed `baggage` have no context in production, but get one in the replay, so they find no recording. | `connectors/signed_baggage_loses_recordings.py` |
 | TABLE-13, in part | With a migration's trigger, the undo is a transaction of its own, so a job that deletes its rows can fail a lane. |  |

@@ -321,7 +321,8 @@ impl<'a> Pair<'a> {
             false if is_side_only_field(field) => {
                 !is_with_production
                     && (*kind == DifferenceKind::Changed
-                        || field.ends_with(UNEXPIRED_TIMEOUT_HEADER))
+                        || *kind == DifferenceKind::Extra
+                            && field.ends_with(UNEXPIRED_TIMEOUT_HEADER))
             }
             false => true,
         }

@@ -243,10 +243,12 @@ fn the_number_of_writes_to_a_stub_is_compared_if_the_control_calls_it() {
 
 #[test]
 fn a_timeout_that_does_not_expire_is_compared_only_with_the_control() {
-    for (is_control_waiting, expected) in
-        [(true, "match"), (false, "mismatch; GET pay.test/a headers.unexpired-timeout extra")]
-    {
-        let sides = [false, is_control_waiting, true].map(|is_waiting| {
+    for (is_control_waiting, is_candidate_waiting, expected) in [
+        (true, true, "match"),
+        (true, false, "match"),
+        (false, true, "mismatch; GET pay.test/a headers.unexpired-timeout extra"),
+    ] {
+        let sides = [false, is_control_waiting, is_candidate_waiting].map(|is_waiting| {
             let behavior = respond_ok("{}").with_call("GET /a", "");
             match is_waiting {
                 true => {

@@ -114,16 +114,16 @@ pub(super) fn spread_body(response: &mut http::Response<ResponseBody>, duration:
     }
     let content_type = response.headers().get(CONTENT_TYPE).map(HeaderValue::as_bytes);
     let has_events = content_type.is_some_and(|value| value.starts_with(b"text/event-stream"));
-    let min_length = data.len().div_ceil(duration.div_duration_f64(FRAME_INTERVAL).ceil() as usize);
-    let (mut lengths, mut rest) = (Vec::new(), &data[..]);
-    while !rest.is_empty() {
-        let is_boundary = |&length: &usize| {
-            !has_events || rest[..length].ends_with(b"\n\n") || rest[..length].ends_with(b"\n\r\n")
-        };
-        let length = (min_length..rest.len()).find(is_boundary).unwrap_or(rest.len());
-        lengths.push(length);
-        rest = &rest[length..];
-    }
+    let max_frame_count = duration.div_duration_f64(FRAME_INTERVAL).ceil() as usize;
+    let is_boundary = |&end: &usize| {
+        !has_events || data[..end].ends_with(b"\n\n") || data[..end].ends_with(b"\n\r\n")
+    };
+    let boundaries = (1..data.len()).filter(is_boundary);
+    // Each frame has the same number of events, so that small ones do not wait for a large one.
+    let step = (boundaries.clone().count() + 1).div_ceil(max_frame_count);
+    let ends = boundaries.skip(step - 1).step_by(step).chain([data.len()]);
+    let mut start = 0;
+    let lengths = Vec::from_iter(ends.map(|end| end - std::mem::replace(&mut start, end)));
     let (started_at, interval) = (tokio::time::Instant::now(), duration / lengths.len() as u32);
     let wait_for_frame = move |(length, number)| async move {
         tokio::time::sleep_until(started_at + interval * number).await;
@@ -179,9 +179,9 @@ mod tests {
     async fn a_spread_body_takes_its_duration_and_keeps_events_whole() {
         use http_body::Body;
 
-        let body = "data: 1\n\ndata: 2\n\n";
+        let body = ":\n\ndata: 1234567\n\n";
         for (content_type, expected) in
-            [("text/event-stream", &[9, 9][..]), ("text/plain", &[6, 6, 6])]
+            [("text/event-stream", &[3, 15][..]), ("text/plain", &[6, 6, 6])]
         {
             let headers = Headers::from_iter([("content-type", content_type)]);
             let mut recorded =
