@@ -9,11 +9,11 @@
   for a random ID.
 - **Cost:** A stub for telemetry with `baggage` can now show intended differences, which need a rule as on any other
   route.
-- **Second fix:** An omitted or repeated call to a stub is a difference if its method is not safe and the control makes it.
+- **Second fix:** An omitted or repeated call to a stub is a difference if its method is not safe.
   It does not count in the concurrency test, where a race for a cached token would always be the candidate's. A candidate
   that starts to cache such a call needs a rule.
 - **Not fixed:** The number of the other calls is not compared: a token cache or a new dependency changes it in a correct
   candidate. Nor are calls without `baggage`, which are mostly pollers', or calls in a run without a control.
-- **Test:** `the_number_of_writes_to_a_stub_is_compared_if_the_control_calls_it` in `crates/diff/tests/comparison/calls.rs`,
+- **Test:** `the_number_of_writes_to_a_stub_is_compared` in `crates/diff/tests/comparison/calls.rs`,
   `connectors/wrong_call_to_stub_matches.py` and `connectors/omitted_call_to_stub_matches.py`.
   `connectors/stub_call_without_context_matches.py` shows what remains.

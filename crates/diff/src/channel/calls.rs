@@ -280,14 +280,14 @@ impl Pair<'_> {
             sides
         };
         // Production has no such calls.
-        let [[expected_shared, actual_shared], [expected_stubbed, mut actual_stubbed]] =
+        let [[expected_shared, actual_shared], [expected_stubbed, actual_stubbed]] =
             match reference.effects {
                 Some(_) => [CallAnswer::Shared, CallAnswer::StubbedWrite].map(fold_shared),
                 None => Default::default(),
             };
-        // A stub is also how a candidate gets a dependency that the control lacks.
-        actual_stubbed.retain(|call| expected_stubbed.iter().any(|it| it.label == call.label));
-        let has_shared_calls = !expected_shared.is_empty() || !expected_stubbed.is_empty();
+        let has_shared_calls = !expected_shared.is_empty()
+            || !expected_stubbed.is_empty()
+            || !actual_stubbed.is_empty();
         if !has_shared_calls && self.are_calls_equal(reference, actual) {
             return;
         }

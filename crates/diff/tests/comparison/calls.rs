@@ -226,10 +226,10 @@ fn a_path_parameter_of_a_shared_call_is_compared() {
 }
 
 #[test]
-fn the_number_of_writes_to_a_stub_is_compared_if_the_control_calls_it() {
+fn the_number_of_writes_to_a_stub_is_compared() {
     for (control_count, candidate_count, expected) in [
         (1, 1, "match"),
-        (0, 1, "match"),
+        (0, 1, "mismatch; POST pay.test/stub/sms#shared extra"),
         (1, 0, "mismatch; POST pay.test/stub/sms#shared missing"),
         (1, 2, "mismatch; POST pay.test/stub/sms#shared repeated"),
     ] {
