@@ -123,6 +123,7 @@ An empty cell means that no test shows what is open.
 | B9 | A user's disconnect and Envoy's internal redirect are dropped as `aborted`. Envoy's `response_headers_to_add` count as the service's. | `a_field_that_the_route_adds_to_the_response_is_not_copied` |
 | B11, in part | IDs that are taken for cards can collide. Tokens of checksums, and of packed Protocol Buffers fields without descriptors, can be invalid. | `identifiers_that_are_taken_for_cards_stay_distinct` |
 | LEAK-16, in part | Without `+`, landlines outside 15 countries and numbers of 7 digits have another token. Splitting those would leave more digits of every long ID in clear. | `a_landline_number_has_one_token_with_and_without_its_plus` |
+| TOKEN-6 | Without a control, a computed date that equals a tokenized input gives `masking`. It looks like USER-21's wrong date, whose match was worse. | `verdicts/listed_date_fails_without_control.py` |
 | RELAY-11, in part | A placeholder for a secret in a call's query, body or an unknown header gives `masking`. A name such as `key` does not tell a secret from data. | `a_placeholder_for_a_secret_in_the_query_of_a_call_matches` |
 | WEB-10, in part | An example shows a token tokenized again if only the snapshot or another request has it. | `an_example_shows_the_token_that_only_the_snapshot_has` |
 

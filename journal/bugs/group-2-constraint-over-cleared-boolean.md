@@ -5,7 +5,7 @@
   `interval` each failed `snapshot create`.
 - **Cause:** The fixes of S2 and S4 clear such booleans and tokenize intervals, and the snapshot restored every constraint.
 - **Fix:** `schema/unenforced.rs` replaces these constraints with placeholders of the same name, and `policy check` warns about each.
-  A candidate's row that would violate one still differs from the control's.
+  A candidate's write to such a table fails the gate (TOKEN-4).
 - **Rejected:** Keeping a column that a constraint names, which stores `has_lupus`. Deciding by the rows, since the follower adds others.
 - **Cost:** An `ON CONFLICT` on such a constraint fails on both sides, and a request that production refused by it succeeds, until the
   column is kept. Without a control, either is a mismatch. A primary key, a domain or a partition key over such a column still fails the snapshot.

@@ -14,6 +14,6 @@
 - **Second fix:** 1 of 12 wrong dates matched once. Under 9 of 200 random keys, the token of one of the script's dates is the next day, so
   the candidate returned the real date, which has production's token. The script now has such a key, and failed with it. If production
   returned a time as it received it, another time gives `masking` even if it has that token, unless it is the current date.
-  So does a correct constant date that equals an input.
+  So does a correct constant date that equals an input (TOKEN-6, open).
 - **Test:** `without_a_control_a_tokenized_time_must_have_the_token_of_a_near_one` in
   `crates/diff/tests/comparison/masking.rs`, and `tests/cases/user/wrong_tokenized_date_matches_without_control.py`

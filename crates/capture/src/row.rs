@@ -44,6 +44,9 @@ pub struct TableSchema {
     /// The partition that a shadow database has reported the change for, as `SCHEMA.NAME`.
     #[serde(skip)]
     pub partition_name: Option<String>,
+    /// Whether a shadow database has a placeholder for one of production's constraints on the table.
+    #[serde(skip)]
+    pub has_unenforced_constraint: bool,
 }
 
 /// What a statement did to a row.

@@ -62,3 +62,6 @@ pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + '
         Err(_) => std::future::pending().await,
     }
 }
+
+/// The comment of a snapshot's table that has a placeholder for one of production's constraints.
+pub const UNENFORCED_CONSTRAINT_COMMENT: &str = "shadowtee: unenforced constraint";

@@ -54,6 +54,10 @@ impl UncomparedEffect {
                 "masking makes {name} false, so its true values were not compared ({count}); \
                  keep it in the policy, or redact it if it is personal"
             ),
+            UncomparedKind::UnenforcedConstraint => format!(
+                "the {side} wrote rows of {name} ({count}), which has a constraint that the snapshot \
+                 does not enforce; `policy check --database` names the columns to keep"
+            ),
             UncomparedKind::SchemaChange => format!("the running {side} executed {name} ({count})"),
             UncomparedKind::MigrationSchema => format!("the {side}'s migration {name}"),
             UncomparedKind::MigrationData => {

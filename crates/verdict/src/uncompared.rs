@@ -27,6 +27,8 @@ define_reasons! {
         UnownedWrite = "unowned_write",
         /// A `false` that masking also writes for `true`, named by its route and selector, or its column.
         ClearedBoolean = "cleared_boolean",
+        /// Rows written to a table with a constraint that the snapshot does not enforce, named by the table.
+        UnenforcedConstraint = "unenforced_constraint",
     }
 }
 

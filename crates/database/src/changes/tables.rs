@@ -153,6 +153,12 @@ impl Table {
         let schema = Arc::make_mut(&mut table.schema);
         let is_partition = schema.schema != name.schema || schema.name != name.name;
         schema.partition_name = is_partition.then(|| format!("{}.{}", name.schema, name.name));
+        let comment = crate::UNENFORCED_CONSTRAINT_COMMENT;
+        let result = client
+            .query_one(include_str!("has_comment.sql"), &[&name.schema, &name.name, &comment])
+            .await;
+        schema.has_unenforced_constraint =
+            result.describe_sql(format_args!("read the comment of {}", name.name))?.get(0);
         let result = read_defaults(client, name, schema).await;
         result.describe_sql(format_args!("read the defaults of {}", name.name))?;
         Ok(table)
@@ -174,6 +180,7 @@ impl Table {
             name: first_row.map_or_else(|| name.name.to_string(), |row| row.get("root_name")),
             columns: columns.collect(),
             partition_name: None,
+            has_unenforced_constraint: false,
         };
         Ok(Self {
             schema: Arc::new(schema),

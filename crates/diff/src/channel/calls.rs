@@ -125,14 +125,14 @@ fn build_tree_with_body<'a>(request: &'a Request, body: Value<'a>) -> Value<'a> 
         ("body".into(), body),
         ("path".into(), Value::String(request.path().into())),
         ("query".into(), Value::Object(parse_form(request.query().unwrap_or_default()))),
-        ("headers".into(), build_headers(&request.headers)),
+        ("headers".into(), build_headers(Channel::Calls, &request.headers)),
     ];
     members.extend(describe_byte_order_mark(&request.headers, &request.body));
     Value::Object(members)
 }
 
 fn build_attempt_headers(request: &Request) -> Value<'_> {
-    let mut headers = build_headers(&request.headers);
+    let mut headers = build_headers(Channel::Calls, &request.headers);
     if let Value::Object(members) = &mut headers {
         members.retain(|(name, _)| !IDEMPOTENCY_HEADERS.contains(&&**name));
     }

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use shadowtee_capture::{Headers, UNEXPIRED_TIMEOUT_HEADER};
+use shadowtee_verdict::Channel;
 
 use super::credential::hash_credential;
 use crate::pair::Pair;
@@ -87,12 +88,12 @@ fn is_incidental(name: &str) -> bool {
             && !name.starts_with(REMAINING_PREFIX))
 }
 
-/// A sandboxed service has no real credential, and a report must not show one.
-fn is_credential(name: &str) -> bool {
-    matches!(
-        name,
-        "apikey" | "authorization" | "ocp-apim-subscription-key" | "x-amz-security-token"
-    ) || name.ends_with("api-key")
+/// A sandboxed service has no real credential, and a report must not show one. A key that a response
+/// issues under another name is an identifier of its session.
+fn is_credential(channel: Channel, name: &str) -> bool {
+    let is_provider_key = name.ends_with("api-key")
+        || matches!(name, "apikey" | "ocp-apim-subscription-key" | "x-amz-security-token");
+    matches!(name, "authorization" | "x-api-key") || (channel == Channel::Calls && is_provider_key)
 }
 
 fn list_compared_fields(headers: &Headers) -> impl Iterator<Item = (&str, &[u8])> {
@@ -118,18 +119,18 @@ pub(super) fn are_headers_equal(pair: &Pair, reference: &Headers, actual: &Heade
 
 /// Returns the compared fields other than `Set-Cookie`, sorted by name. Repeated fields are joined as
 /// Envoy joins them, which does not change their meaning (RFC 9110, section 5.3).
-pub(super) fn build_headers(headers: &Headers) -> Value<'_> {
+pub(super) fn build_headers(channel: Channel, headers: &Headers) -> Value<'_> {
     let fields = list_compared_fields(headers).filter(|(name, _)| *name != "set-cookie");
     let to_member = |(name, value)| {
         let value = match (name, Value::from_bytes(<[u8]>::trim_ascii(value))) {
-            _ if is_credential(name) => Value::String("(present)".into()),
+            _ if is_credential(channel, name) => Value::String("(present)".into()),
             ("content-type", Value::String(text)) => Value::String(normalize_content_type(text)),
             (_, value) => value,
         };
         (Cow::Borrowed(name), value)
     };
     let mut members: Vec<_> = fields.map(to_member).collect();
-    for (name, value) in headers.iter().filter(|(name, _)| is_credential(name)) {
+    for (name, value) in headers.iter().filter(|(name, _)| is_credential(channel, name)) {
         members.extend(hash_credential(value).into_iter().map(|(part, hash)| {
             let field = [name, &part, CREDENTIAL_SUFFIX].concat();
             (field.into(), Value::String(format!("{hash:016x}").into()))

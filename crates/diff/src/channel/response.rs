@@ -98,9 +98,9 @@ fn build_tree<'a>(body: Option<Value<'a>>, response: &'a Response, has_head: boo
     let mut members = Vec::from_iter(body.map(|body| ("body".into(), body)));
     members.extend(describe_byte_order_mark(&response.headers, &response.body));
     if has_head {
-        members.push(("headers".into(), build_headers(&response.headers)));
+        members.push(("headers".into(), build_headers(Channel::Response, &response.headers)));
         members.push(("cookies".into(), build_cookies(&response.headers)));
-        let mut trailers = build_headers(&response.trailers);
+        let mut trailers = build_headers(Channel::Response, &response.trailers);
         if let (Value::Object(fields), Some(_)) = (&mut trailers, get_status_name(response)) {
             // It is compared as `status`.
             fields.retain(|(name, _)| name != "grpc-status");

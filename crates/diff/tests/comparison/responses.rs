@@ -431,3 +431,9 @@ fn only_a_candidate_that_adds_an_unaccepted_content_coding_is_a_mismatch() {
         assert!(description.starts_with(expected), "{marks:?}: {description}");
     }
 }
+
+#[test]
+fn a_key_that_a_response_issues_is_compared_as_a_value() {
+    let sides = ["a", "a", "b"].map(|key| respond_ok("{}").with_header("x-new-api-key", key));
+    assert_eq!(Session::new().describe("GET /a", sides), "mismatch; headers.x-new-api-key changed");
+}

@@ -343,9 +343,13 @@ impl Instance {
             }
             effects.extend(commits.effects);
         }
-        if self.side == Side::Control {
-            let rows = effects.iter().flat_map(Effect::as_rows);
-            rows.for_each(|row| self.context.count_cleared_columns(row));
+        for row in effects.iter().flat_map(Effect::as_rows) {
+            if self.side == Side::Control {
+                self.context.count_cleared_columns(row);
+            } else if row.table.has_unenforced_constraint && !row.new_values.is_empty() {
+                let name = shadowtee_masking::format_table_name(&row.table.schema, &row.table.name);
+                self.count_uncompared(UncomparedKind::UnenforcedConstraint, &name, 1);
+            }
         }
         for effect in &mut effects {
             // Field names and the summary show the target.

@@ -64,6 +64,7 @@ async fn a_migrations_trigger_is_undone_with_its_transaction_and_ignores_a_patch
         name: "items".into(),
         columns: columns.into(),
         partition_name: None,
+        has_unenforced_constraint: false,
     };
     let session = database.open_setup_session().await.unwrap();
     session.update_column(&table, &[Some("1".into())], None, &Some("500".into())).await.unwrap();
@@ -107,7 +108,13 @@ async fn a_patch_replaces_the_value_that_the_change_stream_has_reported() {
         let columns =
             ["id", name].map(|name| ColumnSchema { name: name.into(), ..Default::default() });
         let (schema, name) = ("public".into(), "hosts".into());
-        let table = TableSchema { schema, name, columns: columns.into(), partition_name: None };
+        let table = TableSchema {
+            schema,
+            name,
+            columns: columns.into(),
+            partition_name: None,
+            has_unenforced_constraint: false,
+        };
         let [key, old_value, new_value] = ["1", old_value, new_value].map(|text| Some(text.into()));
         session.update_column(&table, &[key], Some(&old_value), &new_value).await.unwrap();
     }

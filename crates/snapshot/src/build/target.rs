@@ -113,7 +113,7 @@ impl Target {
         Ok(())
     }
 
-    /// Executes the statement that `get_statement` returns for each of `constraints`.
+    /// Executes the statement that `get_statement` returns for each of `constraints`, and marks its table.
     pub(super) async fn create_placeholders(
         &self,
         constraints: &[UnenforcedConstraint],
@@ -122,7 +122,12 @@ impl Target {
         let client = self.connect().await?;
         for constraint in constraints {
             if let Some(statement) = get_statement(constraint) {
-                let result = client.batch_execute(statement).await;
+                let (table, comment) = (
+                    constraint.table_name.quote(),
+                    shadowtee_database::UNENFORCED_CONSTRAINT_COMMENT,
+                );
+                let script = format!("{statement}; COMMENT ON TABLE {table} IS '{comment}'");
+                let result = client.batch_execute(&script).await;
                 result
                     .describe_sql(format_args!("create a placeholder for {}", constraint.name))?;
             }

@@ -67,6 +67,7 @@ impl ChangeMasker {
                     name,
                     columns: columns.collect(),
                     partition_name: None,
+                    has_unenforced_constraint: false,
                 }),
                 maskers: is_copied.then(|| maskers.collect()),
             };

@@ -42,13 +42,16 @@ impl<'a> LiteralMasker<'a> {
             true => self.masker.scrub_text(word),
             false => replace_words(word, "._-", mask_credential),
         };
-        code.to_owned() + &replace_words(rest, "._-+@", mask_word)
+        code.to_owned() + &replace_words(rest, "._-+@%$\\", mask_word)
     }
 
-    /// The operators in `document@@search.query` and `total-@line.amount` form no address.
+    /// The operators in `document@@search.query` and `total-@line.amount` form no address. Nor does a word
+    /// with a format specifier, a wildcard or an escape, as in `%s@example.test`.
     fn is_email_address(&self, word: &str) -> bool {
         word.split_once('@').is_some_and(|(local_part, domain)| {
-            local_part.ends_with(char::is_alphanumeric) && domain.starts_with(char::is_alphanumeric)
+            !local_part.contains(['%', '$', '\\'])
+                && local_part.ends_with(char::is_alphanumeric)
+                && domain.starts_with(char::is_alphanumeric)
         }) && !self.role_names.iter().any(|name| name == word)
     }
 }
@@ -63,4 +66,18 @@ fn replace_words(text: &str, punctuation: &str, replace: impl Fn(&str) -> String
         output.extend([&replace(word), separator]);
     }
     output
+}
+
+#[cfg(test)]
+mod tests {
+    use shadowtee_masking::{Key, Policy};
+
+    use super::*;
+
+    #[test]
+    fn a_format_specifier_a_wildcard_and_an_escape_before_a_domain_stay() {
+        let masker = Masker::new(&Key::from_bytes([1; 32]), &Policy::default());
+        let sql = r"SELECT 'order-%s@a.test', '%1$s@a.test', '%+test@a.test', E'\nhelp@a.test'";
+        assert_eq!(LiteralMasker { masker: &masker, role_names: Vec::new() }.mask_sql(sql), sql);
+    }
 }

@@ -7,7 +7,7 @@ use shadowtee_database::SqlContext;
 use shadowtee_masking::{ColumnType, Masker};
 use tokio_postgres::{Client, Row};
 
-use super::{Column, Table, ValueType};
+use super::{Column, QualifiedName, Table, ValueType};
 use crate::error::Result;
 use crate::masking::LiteralMasker;
 
@@ -17,6 +17,7 @@ pub struct UnenforcedConstraint {
     pub name: String,
     /// The masked columns that can violate it.
     pub columns: Vec<String>,
+    pub(crate) table_name: QualifiedName,
     /// Its OID in production.
     pub(crate) oid: u32,
     /// Replaces the constraint with one that every row satisfies.
@@ -32,9 +33,11 @@ pub async fn list_unenforced_constraints(
     tables: &[&Table],
     masker: &Masker,
 ) -> Result<Vec<UnenforcedConstraint>> {
-    let mut masked_tables: HashMap<_, _> =
-        tables.iter().map(|table| (table.oid, list_masked_columns(table, masker))).collect();
-    masked_tables.retain(|_, columns| !columns.is_empty());
+    let mut masked_tables: HashMap<_, _> = tables
+        .iter()
+        .map(|table| (table.oid, (&table.name, list_masked_columns(table, masker))))
+        .collect();
+    masked_tables.retain(|_, (_, columns)| !columns.is_empty());
     if masked_tables.is_empty() {
         return Ok(Vec::new());
     }
@@ -42,12 +45,13 @@ pub async fn list_unenforced_constraints(
     let table_oids = Vec::from_iter(masked_tables.keys());
     let rows = client.query(include_str!("unenforced.sql"), &[&table_oids]).await;
     let convert_row = |row: &Row| {
-        let masked_columns = masked_tables.get(&row.get("table_oid"))?;
+        let (table_name, masked_columns) = masked_tables.get(&row.get("table_oid"))?;
         let columns = list_violating_columns(row, masked_columns);
         let get_statement = |name| Some(literal_masker.mask_sql(row.get::<_, Option<_>>(name)?));
         (!columns.is_empty()).then(|| UnenforcedConstraint {
             name: row.get("name"),
             columns,
+            table_name: (*table_name).clone(),
             oid: row.get("oid"),
             constraint_statement: get_statement("constraint_statement"),
             index_statement: get_statement("index_statement"),

@@ -15,6 +15,7 @@ fn create_transaction(time: u64, byte_count: usize) -> LoggedTransaction {
         name: "items".into(),
         columns: vec![column; 2],
         partition_name: None,
+        has_unenforced_constraint: false,
     };
     let row = RowChange {
         table: Arc::new(table),

@@ -133,6 +133,16 @@ fn describe_row(
         key_columns.clone().map(|(index, _)| row.get_value(index).map(&to_production)).collect();
     let columns = key_columns.map(|(_, column)| column).chain([column]).cloned().collect();
     let (schema, name) = (row.table.schema.clone(), row.table.name.clone());
-    (!key.is_empty() && !column.is_key && row.operation != RowOperation::Delete)
-        .then(|| (Arc::new(TableSchema { schema, name, columns, partition_name: None }), key))
+    (!key.is_empty() && !column.is_key && row.operation != RowOperation::Delete).then(|| {
+        (
+            Arc::new(TableSchema {
+                schema,
+                name,
+                columns,
+                partition_name: None,
+                has_unenforced_constraint: false,
+            }),
+            key,
+        )
+    })
 }

@@ -164,6 +164,7 @@ impl Behavior {
                 name: table.into(),
                 columns,
                 partition_name: None,
+                has_unenforced_constraint: false,
             }),
             operation: match (old_row, new_row) {
                 ("", _) => RowOperation::Insert,
