@@ -59,9 +59,8 @@ An empty cell means that no test shows what is open.
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | MAINT-3, in part | A restored controller takes the kill switch from an agent, so it is undone if no agent has kept its process or its `settings.json`. | `a_restored_controller_keeps_the_kill_switch_without_an_agent` |
-| UPKEEP-1 | A dictionary's expiry is fixed at its training, so after `retention_age` is lowered it keeps fragments of purged captures for up to a sixteenth of the former value. | `operations/dictionary_outlives_retention.py` |
 | UPKEEP-8, in part | The controller's log is purged only by size, so it keeps the `environment` values that earlier builds stored in clear. | `operations/erasure_leaves_environment_and_service_logs.py` |
-| UPKEEP-6, in part | A generation that a restored controller lacks stays on disk. A worker that missed the removal of the newest generation keeps its copy until the next. | `a_worker_that_missed_the_last_removal_deletes_its_copy` |
+| UPKEEP-6, in part | A generation that a restored controller lacks stays on disk. |  |
 | S1, in part | Without `known_keys`, a key is stored if it is an English word, has 3 letters, or contains a common word. | `a_key_that_is_a_name_and_an_english_word_is_tokenized_without_known_keys` |
 | S2, in part | A cleared boolean that JSON or a form has only when true, or an undeclared one of Protocol Buffers, shows its value by its presence. | `a_boolean_that_json_omits_if_false_is_stored_alike_for_both_values` |
 | S3, in part | The detectors do not find names, addresses or bare numbers in a kept field. Tokenizing them would undo `keep`. | `a_name_in_a_kept_field_is_tokenized` |

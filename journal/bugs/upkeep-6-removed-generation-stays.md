@@ -4,9 +4,9 @@
 - **Symptom:** On another host than the snapshot node's, it deleted nothing. For the newest generation, it left the change log and the workers' copies.
 - **Cause:** The command deleted only local files, and only earlier change logs. A worker kept every copy that was newer than the catalog.
 - **Fix:** The controller remembers the last 1,000 removed generations, and the snapshot node deletes their files. A change log goes unless an earlier
-  generation of its fingerprint remains. A worker also deletes what has left its previous list.
+  generation of its fingerprint remains. Workers read that list too ([REMOVE-1](remove-1-empty-controller-deletes-copies.md)).
 - **Rejected:** Deleting every unlisted snapshot, because an emptied controller would then destroy them all.
-- **Not covered:** A worker that is down at the removal of the newest generation keeps its copy until the next one exists. A generation that a restored controller
+- **Not covered:** A generation that a restored controller
   lacks stays until `teardown`.
 - **Cost:** One call to the controller every 5 s.
 - **Test:** `a_removed_generation_keeps_its_segment_only_while_an_earlier_one_remains`, `operations/snapshot_remove_on_other_host_keeps_files.py`,

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use shadowtee_capture::{DictionaryId, Fingerprint, ProducerId, ShardId, Timestamp};
+use shadowtee_capture::{Fingerprint, ProducerId, ShardId, Timestamp};
 use shadowtee_cluster::{AgentHeartbeat, ControllerClient, HEARTBEAT_INTERVAL, Settings};
 use shadowtee_config::{Config, SessionKey, StorageConfig};
 use shadowtee_log::{ActiveDictionary, LogClient};
@@ -101,7 +101,7 @@ pub struct Agent {
     encoder: Option<Encoder>,
     policy_error: Option<String>,
     /// The dictionary that is in use or being fetched.
-    dictionary_id: Option<DictionaryId>,
+    dictionary: Option<ActiveDictionary>,
     shed_controller: ShedController,
     /// The sum over the producers at the last drain.
     load_bound_queue_count: usize,
@@ -153,7 +153,7 @@ impl Agent {
             settings: None,
             encoder: None,
             policy_error: None,
-            dictionary_id: None,
+            dictionary: None,
             shed_controller: ShedController::default(),
             load_bound_queue_count: 0,
             events: FuturesUnordered::new(),
@@ -230,7 +230,7 @@ impl Agent {
         match Policy::parse_stored(&settings.policy.text) {
             Ok(policy) => {
                 self.encoder = Some(Encoder::new(&self.key, &policy, self.storage.max_clock_error));
-                (self.policy_error, self.dictionary_id) = (None, None);
+                (self.policy_error, self.dictionary) = (None, None);
             }
             Err(error) => {
                 self.policy_error = Some(format!("cannot use the active policy: {error}"))
@@ -397,14 +397,14 @@ impl Agent {
             Event::ExitReported => self.exit_report_count -= 1,
             Event::Dictionary(dictionary, expires_at) => match (&mut self.encoder, dictionary) {
                 (Some(encoder), Some(dictionary)) => encoder.set_dictionary(dictionary, expires_at),
-                _ => self.dictionary_id = None,
+                _ => self.dictionary = None,
             },
         }
     }
 
     fn fetch_dictionary(&mut self, active: Option<ActiveDictionary>) {
-        match (std::mem::replace(&mut self.dictionary_id, active.map(|active| active.id)), active) {
-            (previous, Some(ActiveDictionary { id, expires_at })) if previous != Some(id) => {
+        match (std::mem::replace(&mut self.dictionary, active), active) {
+            (previous, Some(ActiveDictionary { id, expires_at })) if previous != active => {
                 let log = self.log.clone();
                 let fetch = async move {
                     Event::Dictionary(log.get_dictionary(id).await.ok().flatten(), expires_at)

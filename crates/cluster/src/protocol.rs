@@ -61,7 +61,7 @@ pub const LIST_GENERATIONS: ControllerMethod<(), Vec<Generation>> =
     declare("controller.list_generations", &[Admin, Worker]);
 /// See [`ControllerClient::list_removed_generations`].
 pub const LIST_REMOVED_GENERATIONS: ControllerMethod<(), Vec<Generation>> =
-    declare("controller.list_removed_generations", &[Admin]);
+    declare("controller.list_removed_generations", &[Admin, Worker]);
 /// See [`ControllerClient::remove_generation`].
 pub const REMOVE_GENERATION: ControllerMethod<GenerationId, ()> =
     declare("controller.remove_generation", &[Admin]);

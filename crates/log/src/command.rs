@@ -27,6 +27,7 @@ pub(crate) enum Command {
     Commit(Box<EncodedCommit>),
     Manage(Management),
     Purge(Purge),
+    /// Without content, it only lowers the expiry of a stored dictionary. Earlier builds ignore that.
     AddDictionary(ActiveDictionary, Bytes),
     /// Removes the dictionaries that expired at or before this timestamp.
     PurgeDictionaries(Timestamp),

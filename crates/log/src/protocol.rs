@@ -94,6 +94,9 @@ pub(crate) const FIND_DICTIONARY: ShardMethod<
     (Vec<DictionaryId>, Timestamp),
     Option<StoredDictionary>,
 > = Method::new("log.find_dictionary", &[Role::Log]).idempotent();
+/// Lowers the expiries of a shard's copies to those of the request, and returns all its copies.
+pub(crate) const LIMIT_DICTIONARIES: ShardMethod<Vec<ActiveDictionary>, Vec<ActiveDictionary>> =
+    Method::new("log.limit_dictionaries", &[Role::Log]).idempotent();
 pub(crate) const ACTIVATE: ShardMethod<Option<Bytes>, ()> =
     Method::new("log.activate", &[Role::Log]).idempotent();
 pub(crate) const GET_STATUS: ShardMethod<

@@ -21,6 +21,11 @@ impl Topology {
             && self.members.len() >= other.members.len()
     }
 
+    /// Iterates over the shards of `table`, and then the planned ones.
+    pub fn iter_replicated_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.table.initial_map().shards().chain(self.members.keys().copied())
+    }
+
     /// Removes the added shard `first_shard` and all later ones.
     pub fn remove_shards_from(&mut self, first_shard: ShardId) {
         let mut table = SlotTable::from(self.table.initial_map());

@@ -116,8 +116,9 @@ impl Host {
         for entry in std::fs::read_dir(self.directory.join(LOG_DIRECTORY))? {
             let entry = entry?;
             let (name, age) = (entry.file_name(), entry.metadata()?.modified()?.elapsed());
-            let is_open = |run| name.to_string_lossy().starts_with(&format!("run-{run}-"));
-            if age.is_ok_and(|age| age > self.retention_age) && !runs.iter().any(is_open) {
+            let is_closed =
+                name.to_str().and_then(parse_log_run).is_some_and(|run| !runs.contains(&run));
+            if is_closed && age.is_ok_and(|age| age > self.retention_age) {
                 std::fs::remove_file(entry.path())?;
             }
         }
@@ -131,5 +132,21 @@ impl Host {
 
     pub fn get_partition_buffer_bytes(&self) -> usize {
         self.buffer_bytes / self.partition_count.load(Ordering::Relaxed).max(1)
+    }
+}
+
+/// Returns the run of the service log `file_name`, or `None` for any other file.
+fn parse_log_run(file_name: &str) -> Option<shadowtee_capture::RunId> {
+    let (id, _) = file_name.strip_prefix("run-")?.split_once("-slot-")?;
+    id.parse().ok().map(shadowtee_capture::RunId)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_a_service_log_has_a_run() {
+        let file_names = ["run-12-slot-0-control.log", "backup.log", "run-1-notes.log"];
+        let run_ids = file_names.map(|name| super::parse_log_run(name).map(|run| run.0));
+        assert_eq!(run_ids, [Some(12), None, None]);
     }
 }

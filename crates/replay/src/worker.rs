@@ -74,7 +74,7 @@ struct Worker {
 
 impl Worker {
     async fn follow_controller(&mut self) {
-        let mut known_generations = Vec::new();
+        let mut known_generations = None;
         let mut was_reachable = true;
         let mut log_expiry_time = Instant::now();
         loop {
@@ -92,9 +92,14 @@ impl Worker {
                         log_expiry_time = Instant::now() + LOG_EXPIRY_INTERVAL;
                         self.remove_expired_logs(plan);
                     }
-                    if plan.generations != known_generations {
-                        self.remove_expired_snapshots(plan.generations.clone(), known_generations);
-                        known_generations = plan.generations.clone();
+                    if known_generations.as_ref() != Some(&plan.generations) {
+                        // A generation also leaves the catalog if the controllers lose their state.
+                        let removed = self.controller.list_removed_generations().await;
+                        known_generations = removed.is_ok().then(|| plan.generations.clone());
+                        self.remove_expired_snapshots(
+                            plan.generations.clone(),
+                            removed.unwrap_or_default(),
+                        );
                     }
                 }
                 Err(error) if was_reachable => {
@@ -125,10 +130,10 @@ impl Worker {
     }
 
     /// Deletes, in the background, the fetched snapshots that are not among `generations`.
-    fn remove_expired_snapshots(&self, generations: Vec<Generation>, previous: Vec<Generation>) {
+    fn remove_expired_snapshots(&self, generations: Vec<Generation>, removed: Vec<Generation>) {
         let store = self.host.snapshots.clone();
         tokio::task::spawn_blocking(move || {
-            if let Err(error) = store.remove_unlisted_copies(&generations, &previous) {
+            if let Err(error) = store.remove_unlisted_copies(&generations, &removed) {
                 tracing::warn!("cannot remove an expired snapshot: {error}");
             }
         });

@@ -247,11 +247,11 @@ impl SnapshotStore {
     }
 
     /// Deletes the fetched copies, complete or not, of snapshots that have left `generations`, the
-    /// controller's catalog. It keeps any that is newer than that list and `previous`, an earlier one.
+    /// controller's catalog. It keeps any that is newer than that list, unless it is among `removed`.
     pub fn remove_unlisted_copies(
         &self,
         generations: &[Generation],
-        previous: &[Generation],
+        removed: &[Generation],
     ) -> Result<()> {
         let listed_names: Vec<_> =
             generations.iter().map(|generation| get_name(&generation.directory)).collect();
@@ -262,7 +262,8 @@ impl SnapshotStore {
                 || !name.starts_with('.') && path.join(FETCHED_MARKER_FILE).exists();
             if is_copy
                 && !listed_names.contains(&name)
-                && generations.iter().chain(previous).any(|it| get_name(&it.directory) >= name)
+                && (listed_names.iter().any(|&listed| listed > name)
+                    || removed.iter().any(|it| get_name(&it.directory) == name))
             {
                 self.remove_entry(&path)?;
             }

@@ -57,6 +57,11 @@ impl LogClient {
         self.get_topology().table.clone()
     }
 
+    /// Returns the known shards that have replicas: those of the slot table, and then any planned one.
+    pub fn list_replicated_shards(&self) -> Vec<ShardId> {
+        self.get_topology().iter_replicated_shards().collect()
+    }
+
     /// Returns a table with every split that was committed before the call. It needs every shard.
     pub async fn fetch_slot_table(&self) -> Result<SlotTable, LogError> {
         let results = self.call_every_shard(|shard| self.fetch_splits(shard)).await;

@@ -17,7 +17,7 @@ use super::RETENTION_STEP_COUNT;
 use super::read::Access;
 use super::shard::Shard;
 use crate::command::Command;
-use crate::{ActiveDictionary, ShardStatus, TimeRange};
+use crate::{ActiveDictionary, LogClient, ShardStatus, TimeRange, protocol};
 
 const DICTIONARY_BYTES: usize = 32 << 10;
 /// Dictionaries are part of every shard's snapshots.
@@ -61,14 +61,37 @@ impl Shard {
             .max(MIN_TRAINING_INTERVAL * TRAININGS_PER_LIFETIME)
     }
 
+    /// Returns the dictionaries, with a lower expiry if the retained period has since shrunk by half.
+    fn list_dictionary_limits(&self, now: Timestamp) -> Vec<ActiveDictionary> {
+        let lifetime = self.get_dictionary_lifetime();
+        let limit_expiry = |dictionary: ActiveDictionary| {
+            if dictionary.expires_at <= now + lifetime * 2 {
+                return dictionary;
+            }
+            ActiveDictionary { expires_at: now + lifetime, ..dictionary }
+        };
+        self.group
+            .read_state(|state| state.dictionaries.iter().map(|it| limit_expiry(it.0)).collect())
+    }
+
     /// Removes the dictionaries that no record of `shards`, which must be all of them, can use.
-    pub async fn purge_dictionaries(&self, shards: &[ShardStatus]) -> Result<(), Status> {
+    pub async fn purge_dictionaries(
+        &self,
+        log: &LogClient,
+        shards: &[ShardStatus],
+    ) -> Result<(), Status> {
         let through =
             shards.iter().map(|status| status.health.purged_through).min().unwrap_or_default();
-        let is_due = self.group.read_state(|state| {
-            state.dictionaries.iter().any(|(dictionary, _)| dictionary.expires_at <= through)
-        });
-        if is_due { self.propose(Command::PurgeDictionaries(through)).await } else { Ok(()) }
+        let limits = self.list_dictionary_limits(self.clock.take_sample()?.time);
+        let is_due = |id| limits.iter().any(|limit| limit.id == id && limit.expires_at <= through);
+        let mut should_purge = limits.iter().any(|limit| is_due(limit.id));
+        // Shard 0 is first, so agents can have a lower expiry before another shard enforces it.
+        for status in shards {
+            let result = log.call(status.shard, protocol::LIMIT_DICTIONARIES, limits.clone()).await;
+            let copies = result.map_err(|error| Status::Unavailable(error.to_string()))?;
+            should_purge &= !copies.iter().any(|copy| copy.expires_at > through && is_due(copy.id));
+        }
+        if should_purge { self.propose(Command::PurgeDictionaries(through)).await } else { Ok(()) }
     }
 
     /// Trains on the newest records after `after`. Returns the end of their range, or `None` if

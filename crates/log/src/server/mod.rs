@@ -317,6 +317,7 @@ fn build_router(shards: &ShardSet, clock: &Arc<NodeClock>, log: LogClient) -> Ro
     routes.add(protocol::EXPECT_PRODUCERS, Shard::expect_producers);
     routes.add(protocol::RETIRE, Shard::retire_producers);
     routes.add(protocol::FIND_DICTIONARY, Shard::find_dictionary);
+    routes.add(protocol::LIMIT_DICTIONARIES, Shard::limit_dictionaries);
     routes.add(protocol::GET_TOPOLOGY, Shard::get_topology);
     routes.add(protocol::SPLIT, Shard::request_split);
     routes.add(protocol::READ_OBJECT, |shard, (id, range)| async move {

@@ -33,7 +33,7 @@ impl Shard {
             self.wait_for_leadership().await;
             sleep(listing_duration / STEP_COUNT).await;
             let Ok(shards) = log.get_shard_statuses().await else { continue };
-            if let Err(error) = self.purge_dictionaries(&shards).await {
+            if let Err(error) = self.purge_dictionaries(&log, &shards).await {
                 tracing::debug!(%error, "postponed the purge of dictionaries");
             }
             if let Err(error) = advance_retirement(&log, &shards, listing_duration).await {

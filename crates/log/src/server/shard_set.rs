@@ -83,7 +83,7 @@ impl ShardStarter {
     /// Starts a replica of each known shard that has none.
     pub async fn start_shards(&mut self) -> Result<(), ServerError> {
         let topology = self.log.get_topology();
-        for id in topology.table.initial_map().shards().chain(topology.members.keys().copied()) {
+        for id in topology.iter_replicated_shards() {
             if self.shards.find_shard(id).is_err() {
                 self.start_shard(id, &topology).await?;
             }

@@ -248,6 +248,13 @@ impl ShardState {
                 } else if class != RecordClass::Gap {
                     self.newest = self.newest.max(timestamp);
                     oldest_saved = oldest_saved.min(timestamp);
+                    // The expiry may have been lowered after the leader screened this record.
+                    if let Some(id) = item.get_dictionary_id()
+                        && let Some((used, _)) =
+                            self.dictionaries.iter_mut().rfind(|it| it.0.id == id)
+                    {
+                        used.expires_at = used.expires_at.max(timestamp);
+                    }
                 }
             }
             has_untraced_drop |=

@@ -160,8 +160,14 @@ impl ShardState {
                 Ok(Applied::Done)
             }
             Command::AddDictionary(dictionary, bytes) => {
-                if self.dictionaries.iter().all(|(known, _)| known.id != dictionary.id) {
-                    self.dictionaries.push((dictionary, bytes));
+                match self.dictionaries.iter_mut().find(|(known, _)| known.id == dictionary.id) {
+                    Some((known, _)) => {
+                        // Any saved record may use the dictionary.
+                        known.expires_at =
+                            known.expires_at.min(dictionary.expires_at.max(self.newest));
+                    }
+                    None if bytes.is_empty() => {}
+                    None => self.dictionaries.push((dictionary, bytes)),
                 }
                 Ok(Applied::Done)
             }

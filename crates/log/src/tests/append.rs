@@ -1,10 +1,12 @@
 use std::time::Duration;
 
-use shadowtee_capture::{DropReason, Fingerprint, ProducerId, ShardId, SlotRange};
+use bytes::Bytes;
+use shadowtee_capture::{DropReason, Fingerprint, ProducerId, Record, ShardId, SlotRange};
 
 use super::replica::*;
 use crate::batch::BatchItem;
-use crate::{AppendHeader, ProducerReport, Stamp};
+use crate::command::Command;
+use crate::{ActiveDictionary, AppendHeader, ProducerReport, Stamp};
 
 fn create_replica() -> Replica {
     Replica::new(ShardId(0))
@@ -245,4 +247,28 @@ fn the_period_of_a_fingerprint_ends_only_at_the_first_capture_of_the_next() {
         replica.append(header, &[build_record(sequence, timestamp, 1)]);
         assert_eq!(get_end(&replica).0, timestamp.0 - 1);
     }
+}
+
+#[test]
+fn a_lowered_dictionary_expiry_covers_every_saved_record() {
+    // A format version and the header of a zstd frame with the dictionary ID 7.
+    let payload = Bytes::from_static(&[1, 0x28, 0xb5, 0x2f, 0xfd, 0x21, 7, 0]);
+    let records = [1, 2].map(|index: u32| Record {
+        payload: payload.clone(),
+        ..build_record(index.into(), START + TICK * index, 1)
+    });
+    let id = records[0].get_dictionary_id().unwrap();
+    let build_command = |expires_at, content: &'static str| {
+        Command::AddDictionary(ActiveDictionary { id, expires_at }, content.into())
+    };
+    let mut replica = create_replica();
+    replica.apply(build_command(START, ""));
+    assert_eq!(replica.state.dictionaries, []);
+    replica.apply(build_command(START + Duration::from_hours(12), "content"));
+    replica.append(build_header(0, 1), &records[..1]);
+    let delayed_entry = replica.screen(build_header(1, 1), &records[1..]);
+    replica.apply(build_command(START, ""));
+    assert_eq!(replica.state.dictionaries[0].0.expires_at, records[0].header.timestamp);
+    replica.apply_entry(delayed_entry);
+    assert_eq!(replica.state.dictionaries[0].0.expires_at, records[1].header.timestamp);
 }

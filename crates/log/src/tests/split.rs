@@ -216,3 +216,12 @@ fn a_restored_parent_can_repeat_its_split_until_it_saves_a_later_capture() {
     diverged.append(build_header(0, 1), &[build_later_record(split, 0, MOVED_SESSION)]);
     assert_eq!(diverged.state.find_lost_split(table), None);
 }
+
+#[test]
+fn a_planned_shard_has_replicas_before_it_has_slots() {
+    let mut parent = Replica::new(ShardId(0));
+    plan_split(&mut parent);
+    let topology = &parent.state.splits.topology;
+    assert_eq!(topology.table.shard_count(), 1);
+    assert_eq!(Vec::from_iter(topology.iter_replicated_shards()), [ShardId(0), CHILD]);
+}

@@ -71,7 +71,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Action::Rebalance { drain, timeout } => {
             admin.drain_nodes(&mut config.log_nodes, &drain).await?;
             admin.check_nodes(list_log_nodes(&config)).await?;
-            for shard in fetch_slot_table(&log, timeout).await?.shards() {
+            fetch_slot_table(&log, timeout).await?;
+            for shard in log.list_replicated_shards() {
                 let options = build_group_options(&config, shard);
                 admin.change_members(&options.name, options.initial_members, timeout).await?;
             }
