@@ -94,11 +94,11 @@ An empty cell means that no test shows what is open.
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| AUDIT-5, in part | A lane's mismatch on another session's new column stands until the partition has executed one write of that column, or if the row is not among the last 16,384 of its kind. |  |
-| B2, in part | A lane lacks an update or delete that only the candidate made, and other sessions' inserts of that kind. Its mismatch stands if the concurrent replay did not reproduce production. |  |
+| AUDIT-5, in part | A lane's mismatch on another session's new column stands until the partition has executed one write of that column, or if the row is not among the last 16,384 of its kind. | `core/new_column_of_other_partition_is_mismatch.py` |
+| B2, in part | A lane lacks an update or delete that only the candidate made, and other sessions' inserts of that kind. Its mismatch stands if the concurrent replay did not reproduce production. | `verdicts/lane_lacks_candidate_update.py` |
 | PATCH-2, in part | A lane restores a session's own candidate-only row although another session has deleted it. A suspect that reads it is `state`. | `reviews/stale_candidate_insert.py` |
 | PATCH-4 | A lane outdates a cache with a monotonic expiry, and since the fix of AUDIT-7 that is `not_reproduced` if a call shows it. | `reviews/expiring_cache_fails_gate.py` |
-| AUDIT-10, in part | `reorder_window` lets a request overlap an earlier write, and only the slower side sees the row. The sign test exempts only a read that shares a rare value with that write. |  |
+| AUDIT-10, in part | `reorder_window` lets a request overlap an earlier write, and only the slower side sees the row. The sign test exempts only a read that shares a rare value with that write. | `core/faster_unlinked_read_fails_gate.py` |
 | REVIEW-14, in part | A duration that changes by less than the rest of the request takes, and by more than it varies, needs a `generated` rule. | `a_duration_may_change_by_less_than_the_rest_of_the_request_takes` |
 | GROUP-1, in part | By the code, a backend that uses both `NOTIFY` and `pg_notify` on one channel has a call reported twice if it commits during a read. |  |
 | REVIEW-16, in part | A counter that a timer writes still makes a few requests `nondeterministic`, such as 3 of 150. Above 10%, the gate fails. | `reviews/batched_counter_is_inconclusive.py` |
@@ -116,7 +116,7 @@ An empty cell means that no test shows what is open.
 | TIMER-2 | Since the fix of UPKEEP-9, any change of the fingerprint hides all earlier context-free calls. A service that needs one to start leaves its run pending. | `connectors/policy_edit_loses_startup_call.py` |
 | WIRE-4, WIRE-5, in part | A partition reads the context-free calls before the newest 1,024 for only 2 s, and up to 32 MiB. A busier route can displace a token's recording, or the 200 before a poll's 304s. The log has no index by route. |  |
 | WIRE-9 | The calls of a request with signed `baggage` have no context in production, but get one in the replay, so they find no recording. | `connectors/signed_baggage_loses_recordings.py` |
-| TABLE-13, in part | With a migration's trigger, the undo is a transaction of its own, so a job that deletes its rows can fail a lane. |  |
+| TABLE-13, in part | With a migration's trigger, the undo is a transaction of its own, so a job that deletes its rows can fail a lane. | `database/lane_with_trigger_fails_beside_poller.py` |
 | B10, in part | `SQL_ASCII` bytes that are not UTF-8 fail the snapshot, and tables above 128 MiB are reordered. | `copies_an_sql_ascii_database_with_bytes_that_are_not_utf8` |
 | DATABASE-7 = TABLE-5, in part | A keyless table of fixed-width columns has its rows twice in the follower if one transaction truncates, fills and rewrites it, or the rewrite is read after a later truncation. | `a_rewrite_is_noticed_in_the_transaction_that_reloads_a_table_of_fixed_width` |
 | B9 | A user's disconnect and Envoy's internal redirect are dropped as `aborted`. Envoy's `response_headers_to_add` count as the service's. | `a_field_that_the_route_adds_to_the_response_is_not_copied` |
