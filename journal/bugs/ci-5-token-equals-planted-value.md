@@ -9,6 +9,9 @@
 - **Fix:** The harnesses of the Rust process tests, the case scripts, the fault test and the accuracy test use
   `tests/harness/fixed.key`. The tests of `init`, `key generate` and key rotation still generate keys. No assertion changed.
 - **The same mistake elsewhere:** The demo keeps its random key, and its masking check could find a phone's 11 digits
-  inside a timestamp or a token. That was found by reading, and never seen. It now omits a match that starts inside a number.
+  inside a timestamp or a token. That was found by reading, and never seen. It now omits a phone inside a number
+  of 19 digits. A match inside a token remains possible.
+- **Failed attempt:** Omitting every match that follows a digit also hid a value after `%22` (TOKEN-12, found by an
+  independent tester, a model).
 - **Test:** That test, and `masking_check_counts_a_phone_but_not_its_digits_inside_a_timestamp`.
 - **Cost:** None for the product. The process tests cover one key instead of a new one in each run.

@@ -174,12 +174,17 @@ async fn mask_values(
     read_output(command.stdin(std::fs::File::open(path)?)).await
 }
 
-/// Omits a match that starts inside a longer number. A timestamp or a token can contain the digits
-/// of a phone by chance.
+/// Omits a phone inside a timestamp in nanoseconds, which can contain its digits by chance.
 fn count_values(searcher: &AhoCorasick, content: &[u8]) -> usize {
-    let is_inside_number =
-        |start: usize| start > 0 && content[start - 1..=start].iter().all(u8::is_ascii_digit);
-    searcher.find_iter(content).filter(|found| !is_inside_number(found.start())).count()
+    const PHONE_DIGIT_COUNT: usize = 11;
+    const TIMESTAMP_DIGIT_COUNT: usize = 19;
+    let is_inside_timestamp = |found: &aho_corasick::Match| {
+        let (before, after) = content.split_at(found.start());
+        let digit_count = before.iter().rev().take_while(|byte| byte.is_ascii_digit()).count()
+            + after.iter().take_while(|byte| byte.is_ascii_digit()).count();
+        found.len() == PHONE_DIGIT_COUNT && digit_count == TIMESTAMP_DIGIT_COUNT
+    };
+    searcher.find_iter(content).filter(|found| !is_inside_timestamp(found)).count()
 }
 
 fn count_in_files(searcher: &AhoCorasick, directory: &Path) -> anyhow::Result<usize> {
@@ -308,6 +313,7 @@ mod tests {
     fn masking_check_counts_a_phone_but_not_its_digits_inside_a_timestamp() {
         let searcher = AhoCorasick::new(["15550001234"]).unwrap();
         assert_eq!(count_values(&searcher, b"15550001234 +155500012341 to=%2B15550001234"), 3);
+        assert_eq!(count_values(&searcher, b"%2215550001234 0015550001234"), 2);
         assert_eq!(count_values(&searcher, b"1799465615550001234"), 0);
     }
 
