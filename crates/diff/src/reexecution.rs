@@ -303,6 +303,12 @@ impl Reexecution {
         }
     }
 
+    /// Whether both are mismatches, and it blames every field that `other` does.
+    pub fn includes_blame_of(&self, other: &Self) -> bool {
+        matches!((&self.decision, &other.decision), (Decision::Mismatch(_, own), Decision::Mismatch(_, others))
+            if others.iter().all(|field| own.contains(field)))
+    }
+
     fn is_blamed(&self, deviation: &Deviation) -> bool {
         let Decision::Mismatch(_, fields) = &self.decision else { return false };
         fields.iter().any(|found| found.0 == deviation.channel && found.1 == deviation.field)

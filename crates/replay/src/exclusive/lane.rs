@@ -24,6 +24,7 @@ use super::omitted_tables::{OmittedTables, OmittedValues};
 use super::state_search::{Attempt, RowEvidence, StateRange, StateSearch};
 use crate::ReplayError;
 use crate::context::RunContext;
+use crate::instance::LANE_LOG_SUFFIX;
 use crate::instance::store::{MAX_WRITE_ATTEMPT_COUNT, PostgresqlStore, Store, StoreError};
 use crate::patches::{Patches, has_sandbox_value};
 use crate::routes::add_wait_margin;
@@ -106,7 +107,7 @@ impl Lane {
         generation: &Generation,
         time: Timestamp,
     ) -> Result<Self, ReplayError> {
-        let executor = Executor::start(context, Some(generation), time, "-lane").await?;
+        let executor = Executor::start(context, Some(generation), time, LANE_LOG_SUFFIX).await?;
         let reader = context.host.snapshots.open_change_log_reader(generation);
         Ok(Self {
             context: context.clone(),

@@ -40,6 +40,8 @@ const CLOCK_STEP_MARGIN: Duration = Duration::from_secs(1);
 const STORE_TIMEOUT: Duration = Duration::from_mins(2);
 const STORE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
+pub(crate) const LANE_LOG_SUFFIX: &str = "-lane";
+
 /// What a pair of instances is for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
@@ -98,8 +100,7 @@ pub(crate) async fn start_instance(
     side: Side,
 ) -> Result<Instance, ReplayError> {
     let service = context.get_service(side).expect("the side has a service");
-    let recorder =
-        Rc::new(EffectRecorder::new(context.clone(), side, purpose == Purpose::Concurrent));
+    let recorder = Rc::new(EffectRecorder::new(context.clone(), side, purpose));
     let launcher = Launcher { context, recorder, side, service, start_time };
     Box::pin(Instance::start(launcher, generation, purpose)).await
 }

@@ -23,6 +23,7 @@ use shadowtee_interceptor::{
 use shadowtee_verdict::{Side, UncomparedKind};
 
 use super::messages::{KafkaActivity, build_write};
+use super::{LANE_LOG_SUFFIX, Purpose};
 use crate::content_coding::decode_body;
 use crate::context::RunContext;
 use crate::recordings::{RecordingSearch, UncorrelatedRecordings};
@@ -272,12 +273,17 @@ pub(crate) struct EffectRecorder {
     context: Rc<RunContext>,
     /// Whether the summary counts what no request has.
     is_counted: bool,
+    /// Whether a call of no request can get a recording. In a lane that would make a job take another
+    /// path than the one by which it is known.
+    answers_unowned_calls: bool,
     state: RefCell<RecorderState>,
 }
 
 impl EffectRecorder {
-    pub(super) fn new(context: Rc<RunContext>, side: Side, is_counted: bool) -> Self {
-        Self { side, context, is_counted, state: RefCell::default() }
+    pub(super) fn new(context: Rc<RunContext>, side: Side, purpose: Purpose) -> Self {
+        let (is_counted, answers_unowned_calls) =
+            (purpose == Purpose::Concurrent, purpose != Purpose::Exclusive(LANE_LOG_SUFFIX));
+        Self { side, context, is_counted, answers_unowned_calls, state: RefCell::default() }
     }
 
     pub fn open_request(&self, id: CaptureId, request: OpenRequest, is_exclusive: bool) {
@@ -443,7 +449,7 @@ impl EffectRecorder {
         }
         let Some(owner) = owner.filter(|_| index.is_some() || is_exclusive || !may_be_uncorrelated)
         else {
-            let recording = may_be_uncorrelated
+            let recording = (may_be_uncorrelated && self.answers_unowned_calls)
                 .then(|| self.select_recording(state, &request, words, is_open))
                 .flatten();
             if let Some(recording) = &recording {

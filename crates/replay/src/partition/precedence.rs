@@ -200,6 +200,14 @@ impl Partition {
             (Mismatch, _) => {}
         }
         match result {
+            // It confirms the lane, which also has what needs other writers' rows.
+            Ok(result)
+                if !result.is_reproduced()
+                    && !result.is_accepted(comparator)
+                    && lane_result.includes_blame_of(&result) =>
+            {
+                self.settle_reexecuted(*suspect, need, lane_result, Stage::PointInTime);
+            }
             Ok(result) if is_decisive(&result) => {
                 self.settle_reexecuted(*suspect, need, result, Stage::Session);
             }
