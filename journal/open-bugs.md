@@ -25,6 +25,7 @@ An empty cell means that no test shows what is open.
 |---|---|---|
 | RELAY-7 | The Kafka sink knows neither production's topics nor their partitions, so a client can drop a message before it is compared. | `stores/kafka_unlisted_topic_matches.py` |
 | RELAY-2, in part | A pop, `LMOVE`, `RENAME` or `HEXPIRE` of a key that the Redis copy lacks is no write. Idle workers poll with the first two. | `a_pop_from_a_missing_key_is_a_write` |
+| GROUP-2 = TOKEN-7, in part | `collect_effects` (`replay/src/instance/mod.rs`) looks for cleared booleans only in rows, so one that reaches only Kafka, Redis or a stub passes the gate. | `stores/kafka_cleared_boolean_matches.py` |
 | M6 | A tokenized input cannot select its real branch, so a regression there matches. The input is only listed under Untested. | `reports/masked_order_and_prefix.py` |
 | WIRE-3 = AUDIT-12, in part | Only a route's slowest calls are delayed, by three quarters of their latency. A timeout above that matches, as does any for a call below 250 ms, without context or after the response. A body's pauses are not recorded. A removed timeout (RELAY-6) matches without a control or after the response. | `connectors/short_timeout_of_call_without_context_matches.py` |
 | M5 | Only a route's first 256 matches, one more each second and 1% are executed again, and earlier matches are not revised. | `verdicts/unsampled_regression_matches.py` |

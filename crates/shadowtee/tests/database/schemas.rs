@@ -284,6 +284,8 @@ async fn a_constraint_over_a_cleared_boolean_or_an_interval_does_not_fail_the_sn
         INSERT INTO prices VALUES (1, 1, true, false, false, '[1,5)', '30 min'), (2, 1, false, true, true, '[1,5)', '30 min');
         CREATE TABLE offers (id int, is_delisted bool, is_lapsed bool, CHECK (is_delisted <> is_lapsed),
                              UNIQUE (id, is_lapsed)) PARTITION BY LIST (id);
+        CREATE TABLE stock (id int, is_boxed bool, CHECK (is_boxed OR id > 0));
+        CREATE TABLE old_stock (LIKE stock INCLUDING ALL) INHERITS (stock);
         CREATE TABLE other_offers PARTITION OF offers DEFAULT;
         CREATE UNIQUE INDEX ON offers (id) WHERE NOT is_delisted;
         INSERT INTO offers VALUES (1, true, false), (1, false, true)"#;
@@ -294,7 +296,7 @@ async fn a_constraint_over_a_cleared_boolean_or_an_interval_does_not_fail_the_sn
         check_policy(&Policy::parse(policy).unwrap(), &[], Some(&database)).await.unwrap();
     findings.retain(|finding| finding.kind != FindingKind::Unclassified);
     let kinds = Vec::from_iter(findings.iter().map(|finding| finding.kind));
-    assert_eq!(kinds, [FindingKind::UnenforcedConstraint; 9], "{findings:?}");
+    assert_eq!(kinds, [FindingKind::UnenforcedConstraint; 10], "{findings:?}");
 
     let shadow = fixture.start_shadow().await;
     let query = "SELECT count(*), bool_or(is_superseded OR is_wholesale) FROM prices;

@@ -1,9 +1,18 @@
 -- Check, unique and exclusion constraints and unique indexes, each with the statements that create its
 -- placeholder. The placeholder has the same name, so that a migration can drop it.
-WITH constraints AS (
+-- A child table's own copy of an inherited check outlasts the parent's, so it is dropped too.
+WITH RECURSIVE descendants (root_oid, table_oid, depth) AS (
+    SELECT oid, oid, 0 FROM unnest($1::oid[]) AS oid
+    UNION ALL
+    SELECT root_oid, inhrelid, depth + 1 FROM descendants JOIN pg_inherits ON inhparent = table_oid),
+constraints AS (
     SELECT oid, conrelid, conname, contype, conkey, conindid,
-           format('ALTER TABLE %s DROP CONSTRAINT IF EXISTS %2$I, ADD CONSTRAINT %2$I CHECK (true)',
-                  (pg_identify_object('pg_class'::regclass, conrelid, 0)).identity, conname) AS statement
+           (SELECT string_agg(format('ALTER TABLE %s DROP CONSTRAINT IF EXISTS %I; ',
+                                     (pg_identify_object('pg_class'::regclass, table_oid, 0)).identity, conname),
+                              '' ORDER BY depth)
+            FROM descendants WHERE root_oid = conrelid)
+           || format('ALTER TABLE %s ADD CONSTRAINT %I CHECK (true)',
+                     (pg_identify_object('pg_class'::regclass, conrelid, 0)).identity, conname) AS statement
     FROM pg_constraint
     WHERE conrelid = ANY ($1) AND (contype IN ('u', 'x') OR (contype = 'c' AND coninhcount = 0)))
 SELECT conrelid AS table_oid,
