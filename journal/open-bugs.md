@@ -101,11 +101,11 @@ An empty cell means that no test shows what is open.
 | PATCH-4 | A lane outdates a cache with a monotonic expiry, and since the fix of AUDIT-7 that is `not_reproduced` if a call shows it. | `reviews/expiring_cache_fails_gate.py` |
 | AUDIT-10, in part | `reorder_window` lets a request overlap an earlier write, and only the slower side sees the row. The sign test exempts only a read that shares a rare value with that write. | `core/faster_unlinked_read_fails_gate.py` |
 | REVIEW-14, in part | A duration that changes by less than the rest of the request takes, and by more than it varies, needs a `generated` rule. | `a_duration_may_change_by_less_than_the_rest_of_the_request_takes` |
-| GROUP-1, in part | By the code, a backend that uses both `NOTIFY` and `pg_notify` on one channel has a call reported twice if it commits during a read. |  |
+| GROUP-1, in part | By the code, a backend that uses both `NOTIFY` and `pg_notify` on one channel has a call reported twice if it commits during a read. It did not reproduce: in three runs of 300 or 600 such requests from 8 clients, all matched and the gate passed. |  |
 | REVIEW-16, in part | A counter that a timer writes still makes a few requests `nondeterministic`, such as 3 of 150. Above 10%, the gate fails. | `reviews/batched_counter_is_inconclusive.py` |
 | F1 | Without a control or a change log, another actor's write cannot be told from a regression. | `verdicts/staff_write_is_mismatch_without_control.py` |
 | F2, in part | No gap marks a session whose request was dropped before the tee had an agent. | `connectors/drop_before_first_agent_is_mismatch.py` |
-| F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. |  |
+| F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. It did not reproduce: a response with 4,096 such choices was inconclusive in three runs. With 16,384, one run did not finish in 240 s. |  |
 
 ## Missing verdicts
 
@@ -115,7 +115,7 @@ An empty cell means that no test shows what is open.
 | B5 | A masked session token has another hash, so no lane reproduces its requests. Session replays are too slow for a live run. | `verdicts/hashed_session_token_is_inconclusive.py` |
 | B12 | No state reproduces a request with another's commit between its transactions, one more than 60 s behind its lane, or a session of over 8,192 requests. File times and monotonic lifetimes stay real. | `verdicts/commit_between_transactions_is_inconclusive.py` |
 | TIMER-2 | Since the fix of UPKEEP-9, any change of the fingerprint hides all earlier context-free calls. A service that needs one to start leaves its run pending. | `connectors/policy_edit_loses_startup_call.py` |
-| WIRE-4, WIRE-5, in part | A partition reads the context-free calls before the newest 1,024 for only 2 s, and up to 32 MiB. A busier route can displace a token's recording, or the 200 before a poll's 304s. The log has no index by route. |  |
+| WIRE-4, WIRE-5, in part | A partition reads the context-free calls before the newest 1,024 for only 2 s, and up to 32 MiB. A busier route can displace a token's recording, or the 200 before a poll's 304s. The log has no index by route. | `core/large_recordings_displace_token_recording.py` |
 | WIRE-9 | The calls of a request with signed `baggage` have no context in production, but get one in the replay, so they find no recording. | `connectors/signed_baggage_loses_recordings.py` |
 | TABLE-13, in part | With a migration's trigger, the undo is a transaction of its own, so a job that deletes its rows can fail a lane. | `database/lane_with_trigger_fails_beside_poller.py` |
 | B10, in part | `SQL_ASCII` bytes that are not UTF-8 fail the snapshot, and tables above 128 MiB are reordered. | `copies_an_sql_ascii_database_with_bytes_that_are_not_utf8` |
