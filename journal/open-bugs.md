@@ -26,6 +26,7 @@ An empty cell means that no test shows what is open.
 | RELAY-7 | The Kafka sink knows neither production's topics nor their partitions, so a client can drop a message before it is compared. | `stores/kafka_unlisted_topic_matches.py` |
 | RELAY-2, in part | A pop, `LMOVE`, `RENAME` or `HEXPIRE` of a key that the Redis copy lacks is no write. Idle workers poll with the first two. | `a_pop_from_a_missing_key_is_a_write` |
 | GROUP-2 = TOKEN-7, in part | `collect_effects` (`replay/src/instance/mod.rs`) looks for cleared booleans only in rows, so one that reaches only Kafka, Redis or a stub passes the gate. | `stores/kafka_cleared_boolean_matches.py` |
+| TOKEN-10, in part | By the code, a Redis job that finds nothing hides a request's write of the same kind and key template that also finds nothing. |  |
 | M6 | A tokenized input cannot select its real branch, so a regression there matches. The input is only listed under Untested. | `reports/masked_order_and_prefix.py` |
 | WIRE-3 = AUDIT-12, in part | Only a route's slowest calls are delayed, by three quarters of their latency. A timeout above that matches, as does any for a call below 250 ms, without context or after the response. A body's pauses are not recorded. A removed timeout (RELAY-6) matches without a control or after the response. | `connectors/short_timeout_of_call_without_context_matches.py` |
 | M5 | Only a route's first 256 matches, one more each second and 1% are executed again, and earlier matches are not revised. | `verdicts/unsampled_regression_matches.py` |
@@ -106,6 +107,8 @@ An empty cell means that no test shows what is open.
 | F1 | Without a control or a change log, another actor's write cannot be told from a regression. | `verdicts/staff_write_is_mismatch_without_control.py` |
 | F2, in part | No gap marks a session whose request was dropped before the tee had an agent. | `connectors/drop_before_first_agent_is_mismatch.py` |
 | F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. It did not reproduce: a response with 4,096 such choices was inconclusive in three runs. With 16,384, one run did not finish in 240 s. |  |
+| TOKEN-2 | Without a control, a Redis job that finds nothing is an `unowned_write`. Production may have the key, and nothing tells a correct job from a destructive one. | `stores/redis_idle_cleanup_fails_own_version.py` |
+| TOKEN-11 | For a missing Redis key, `LTRIM` is a write and `LPOP` is none. Ignoring `LTRIM` would let a wrong one match. | `stores/redis_empty_batch_is_mismatch.py` |
 
 ## Missing verdicts
 

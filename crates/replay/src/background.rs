@@ -2,7 +2,7 @@
 
 use foldhash::HashSet;
 use shadowtee_capture::{Request, RowChange, RowOperation};
-use shadowtee_diff::Effect;
+use shadowtee_diff::{Effect, StoreWrite};
 
 const MAX_SHAPE_COUNT: usize = 1024;
 
@@ -26,11 +26,35 @@ fn hash_call(call: &Request) -> u64 {
     ))
 }
 
+/// A job's no-op explains only writes of its own kind.
+#[derive(Hash)]
+enum WriteKind {
+    Applied,
+    /// A removal of named keys, fields or members, such as an invalidation.
+    NoOpRemoval,
+    OtherNoOp,
+}
+
+fn classify_write(write: &StoreWrite) -> WriteKind {
+    let is_removal_part = |name: &str| matches!(name, "command" | "fields" | "removed" | "type");
+    if !write.is_no_op {
+        WriteKind::Applied
+    } else if !write.parts.is_empty() && write.parts.iter().all(|part| is_removal_part(&part.0)) {
+        WriteKind::NoOpRemoval
+    } else {
+        WriteKind::OtherNoOp
+    }
+}
+
+fn hash_write(write: &StoreWrite, kind: WriteKind) -> u64 {
+    hash_value((write.format_label(), kind))
+}
+
 /// Returns a hash of each thing that `effect` does: a call, a store write, or an operation on a
 /// table or a column.
 fn list_shapes(effect: &Effect) -> Vec<u64> {
     let mut shapes = Vec::from_iter(effect.as_call().map(|call| hash_call(&call.request)));
-    shapes.extend(effect.as_write().map(|write| hash_value(write.format_label())));
+    shapes.extend(effect.as_write().map(|write| hash_write(write, classify_write(write))));
     for row in effect.as_rows() {
         let table = (&row.table.schema, &row.table.name, row.operation);
         let values = row.old_values.iter().zip(&row.new_values);
@@ -59,6 +83,11 @@ impl BackgroundJobs {
     pub fn add_effect(&mut self, effect: &Effect) {
         if self.0.len() < MAX_SHAPE_COUNT {
             self.0.extend(list_shapes(effect));
+            // A job that has changed a key may find nothing in its next iteration.
+            if let Some(write) = effect.as_write().filter(|write| !write.is_no_op) {
+                let kinds = [WriteKind::NoOpRemoval, WriteKind::OtherNoOp];
+                self.0.extend(kinds.map(|kind| hash_write(write, kind)));
+            }
         }
     }
 
@@ -75,6 +104,26 @@ impl BackgroundJobs {
         !self.is_empty() && {
             let shapes = list_shapes(effect);
             !shapes.is_empty() && shapes.iter().all(|shape| self.0.contains(shape))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_no_op_of_a_job_explains_only_no_ops_of_its_kind() {
+        let effects =
+            [("ttl_ms", true), ("type", true), ("ttl_ms", false)].map(|(name, is_no_op)| {
+                let parts = vec![(name.into(), shadowtee_diff::WriteValue::Null)];
+                Effect::Write(StoreWrite { parts, is_no_op, ..StoreWrite::from_crash() }.into())
+            });
+        let expected_results = [[true, false, false], [false, true, false], [true; 3]];
+        for (job_effect, expected) in effects.iter().zip(expected_results) {
+            let mut jobs = BackgroundJobs::default();
+            jobs.add_effect(job_effect);
+            assert_eq!(effects.each_ref().map(|effect| jobs.has_effect(effect)), expected);
         }
     }
 }

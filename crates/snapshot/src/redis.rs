@@ -192,6 +192,10 @@ fn mask_fields<'a, T: FromIterator<(Bytes, Bytes)>>(
     fields.map(mask_field).collect()
 }
 
+fn is_integer(content: &[u8]) -> bool {
+    str::from_utf8(content).is_ok_and(|text| text.parse::<i64>().is_ok())
+}
+
 fn mask_value(masker: &mut RedisKeyMasker, value: &Value) -> Result<Value, MaskError> {
     let mut mask_content = |content: &Bytes| masker.mask_content(None, content).map(Bytes::from);
     Ok(match value {
@@ -201,7 +205,17 @@ fn mask_value(masker: &mut RedisKeyMasker, value: &Value) -> Result<Value, MaskE
             Value::List(elements.iter().map(mask_content).collect::<Result<_, _>>()?)
         }
         Value::Set(members) => {
-            Value::Set(members.iter().map(mask_content).collect::<Result<_, _>>()?)
+            let mut masked: Vec<_> = members.iter().map(mask_content).collect::<Result<_, _>>()?;
+            // The server sorts a set of integers by value, and keeps that order when another member is
+            // added. A token's index would disclose the rank of its value.
+            if members
+                .iter()
+                .zip(&masked)
+                .any(|(member, token)| member != token && is_integer(member))
+            {
+                masked.sort_unstable();
+            }
+            Value::Set(masked.into_iter().collect())
         }
         Value::SortedSet(scores) => {
             let members: Vec<_> = scores.keys().map(mask_content).collect::<Result<_, _>>()?;

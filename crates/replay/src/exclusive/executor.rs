@@ -36,6 +36,9 @@ const CALL_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const EFFECT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How long a service that gets no request is watched for background jobs, at most.
 const BACKGROUND_PROBE_TIME: Duration = Duration::from_millis(1500);
+/// Until this long after the response, a Kafka message extends its route's waits even if it shares no value
+/// with the request. It covers a `linger.ms` of 1000, and bounds the cost of a background job's message.
+const MAX_UNRELATED_MESSAGE_DELAY: Duration = Duration::from_millis(1200);
 const MAX_STRAY_COUNT: usize = 16;
 const STATISTICS_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -652,6 +655,7 @@ impl UndoableSide {
                 context.routes.borrow().get_producer_wait(subject.route, may_write, call_window);
             let next_message_wait =
                 context.routes.borrow().get_next_message_wait(subject.route, call_window);
+            let mut own_activity = instance.recorder.get_kafka_activity();
             loop {
                 let flush_deadline = instance.recorder.get_flush_deadline(idle_at);
                 let flush_deadline =
@@ -676,6 +680,9 @@ impl UndoableSide {
                         && observation.effects[old_count..]
                             .iter()
                             .all(|effect| effect.as_write().is_some());
+                    let is_related = has_related_effect(subject, &observation, old_count);
+                    let is_own = is_buffered || is_related || delay <= MAX_UNRELATED_MESSAGE_DELAY;
+                    own_activity.merge_messages(instance.recorder.get_kafka_activity(), is_own);
                     if is_buffered {
                         continue;
                     }
@@ -683,17 +690,17 @@ impl UndoableSide {
                     let mut routes = context.routes.borrow_mut();
                     let history = routes.get_mut(subject.route);
                     history.long_waits.iter_mut().for_each(|waits| waits.record_attempt(true));
-                    if has_related_effect(subject, &observation, old_count) {
+                    if is_related {
                         history.add_late_effect(delay, call_window);
                     }
                 }
             }
             let activity = instance.recorder.get_kafka_activity();
             if activity.connected_at.is_some() || activity.published_at.is_some() {
-                let delay = activity.published_at.map(|time| time.duration_since(sent_at));
+                let delay = own_activity.published_at.map(|time| time.duration_since(sent_at));
                 context.routes.borrow_mut().record_producer_delay(subject.route, delay);
             }
-            if let Some(span) = activity.get_message_span(answered_at) {
+            if let Some(span) = own_activity.get_message_span(answered_at) {
                 context.routes.borrow_mut().record_message_span(subject.route, span);
             }
             instance.stores.fold_effects(&mut observation.effects);

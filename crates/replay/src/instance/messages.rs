@@ -29,6 +29,14 @@ impl KafkaActivity {
         self.published_at = Some(published_at);
     }
 
+    /// Takes the message times of `newer` if it has the first message, or if `is_own` attributes its last
+    /// one to the request. Any other may be a background job's, which must not extend a route's waits.
+    pub fn merge_messages(&mut self, newer: Self, is_own: bool) {
+        if is_own || self.published_at.is_none() {
+            *self = newer;
+        }
+    }
+
     pub fn clear_messages(&mut self) {
         (self.first_published_at, self.published_at) = (None, None);
     }
@@ -109,6 +117,20 @@ pub(super) fn build_write(cluster: &str, message: Message) -> StoreWrite {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_unrelated_later_message_does_not_extend_the_span() {
+        let [mut activity, mut own_activity] = [KafkaActivity::default(); 2];
+        let answered_at = Instant::now();
+        for (delay_seconds, is_own, expected_seconds) in
+            [(1, false, 0), (2, true, 1), (4, false, 1)]
+        {
+            activity.record_message(answered_at + Duration::from_secs(delay_seconds));
+            own_activity.merge_messages(activity, is_own);
+            let expected = Duration::from_secs(expected_seconds);
+            assert_eq!(own_activity.get_message_span(answered_at), Some(expected));
+        }
+    }
 
     #[test]
     fn a_flushed_message_does_not_end_the_wait_for_a_buffered_one() {

@@ -312,6 +312,28 @@ async fn a_small_hash_or_set_keeps_its_order_in_a_copy_and_after_an_undo() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_does_not_order_the_tokens_of_integers_by_their_values() {
+    let [_, valkey] = list_server_programs();
+    let numbers = Vec::from_iter((41000..41050).map(|number| number.to_string())).join(" ");
+    // With a member that is no integer, the copy keeps the order of the snapshot.
+    let script = format!("SADD set {numbers}\nSADD set other");
+    let fixture = RedisFixture::create(&valkey, &script, "redis.set = {}").await;
+    let mut copy = fixture.start_copy(&fixture.create_image().await).await;
+    let tokens: Vec<String> = run_command(&mut copy.client, "SMEMBERS set").await;
+    assert!(tokens.len() == 51 && tokens.is_sorted(), "{tokens:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "TOKEN-11")]
+async fn a_trim_and_a_pop_of_a_missing_list_have_equal_effects() {
+    let fixture = RedisFixture::create(&list_server_programs()[0], "", KEEP_ALL_POLICY).await;
+    let mut copy = fixture.start_copy(&fixture.create_image().await).await;
+    let expected = copy.execute_script("LTRIM missing 10 -1").await;
+    let actual = copy.execute_script("LPOP missing 10").await;
+    assert_eq!(actual.is_empty(), expected.is_empty(), "TOKEN-11");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_refused_setting_and_a_full_copy_are_errors() {
     let mut fixture = RedisFixture::create(&list_server_programs()[0], "", "").await;
     fixture.config_mut().max_memory = bytesize::ByteSize::mib(8);

@@ -242,7 +242,7 @@ impl RedisStore {
                 entry.map_err(|reason| RedisError::Server(format!("a written key {reason}")))?;
             effects.push(self.use_tracker(|tracker, image| {
                 let parts = tracker.add_entry(&mut image.contents, key, entry, now_ms);
-                image.build_effect(WRITE_OPERATION, key, parts, false)
+                image.build_effect(WRITE_OPERATION, key, parts, tracker.has_only_no_ops(key))
             }));
         }
         Ok(effects)

@@ -46,6 +46,8 @@ struct KeyHistory {
     removed_names: Vec<Bytes>,
     /// The last expiry time that they gave as a time to live, and that.
     relative_expiry: Option<(u64, u64)>,
+    /// Whether any of them was not a no-op.
+    has_applied_command: bool,
 }
 
 impl KeyHistory {
@@ -94,6 +96,7 @@ impl WriteTracker {
                 .or_insert(KeyHistory { old_state, ..KeyHistory::default() });
         }
         let history = self.histories.get_mut(key).expect("it has just been inserted");
+        history.has_applied_command |= command.outcome != Some(WriteOutcome::NoOp);
         if history.old_state.is_none() {
             let own_arguments = split_command(command).into_iter().filter(|it| it.0 == key.name);
             history.merge_parts(own_arguments.flat_map(|it| describe_command(command, &it.1)));
@@ -120,7 +123,7 @@ impl WriteTracker {
         entry: Option<Entry>,
         now_ms: u64,
     ) -> Parts {
-        let KeyHistory { old_state, written_parts, removed_names, relative_expiry } =
+        let KeyHistory { old_state, written_parts, removed_names, relative_expiry, .. } =
             &self.histories[key];
         let [old, new] = [old_state.as_deref(), entry.as_ref()];
         let mut parts =
@@ -142,6 +145,11 @@ impl WriteTracker {
         }
         self.set_state(contents, key.clone(), entry.map(Arc::new));
         parts
+    }
+
+    /// Whether all of the execution's commands for `key` were no-ops.
+    pub fn has_only_no_ops(&self, key: &Key) -> bool {
+        !self.histories[key].has_applied_command
     }
 
     /// Changes `key` in `contents` until the baseline is restored.
