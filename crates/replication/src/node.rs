@@ -12,6 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shadowtee_rpc::{Message, Method, Router, Schedule, Status, Transport};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 use tracing::Instrument;
@@ -44,6 +45,8 @@ struct NodeState {
     replicas: RwLock<BTreeMap<String, Arc<Replica>>>,
     tasks: Mutex<JoinSet<()>>,
     writers: Mutex<JoinSet<()>>,
+    /// Dropping it ends the peers' calls, which would keep a stopped replica and its directory's lock.
+    lifetime: watch::Sender<()>,
 }
 
 impl Node {
@@ -70,6 +73,7 @@ impl Node {
             replicas: RwLock::default(),
             tasks: Mutex::default(),
             writers: Mutex::default(),
+            lifetime: watch::Sender::new(()),
         }))
     }
 
@@ -157,11 +161,14 @@ impl Node {
         router.add_with_state(method, &Arc::downgrade(&self.0), move |node, request| {
             let Addressed { group, node_id, body } = request.header;
             let replica = upgrade_node(&node).and_then(|node| match node_id == node.node_id {
-                true => node.find_replica(&group),
+                true => Ok((node.find_replica(&group)?, node.lifetime.subscribe())),
                 false => Err(Status::Rejected(format!("this address belongs to {}", node.name))),
             });
             match replica {
-                Ok(replica) => Either::Left(handler(replica, body, request.payloads)),
+                Ok((replica, lifetime)) => Either::Left(run_until_stopped(
+                    handler(replica, body, request.payloads),
+                    lifetime,
+                )),
                 Err(status) => Either::Right(ready(Err(status))),
             }
         });
@@ -269,6 +276,21 @@ async fn abort_on_panic(task: BoxFuture<'static, ()>, disk: Arc<dyn Disk>, group
     }
 }
 
+async fn run_until_stopped<T>(
+    call: impl Future<Output = Result<T, Status>>,
+    mut lifetime: watch::Receiver<()>,
+) -> Result<T, Status> {
+    tokio::select! {
+        biased;
+        result = call => result,
+        _ = lifetime.changed() => Err(build_stopped_status()),
+    }
+}
+
+fn build_stopped_status() -> Status {
+    Status::Unavailable("the node has stopped".into())
+}
+
 fn upgrade_node(node: &Weak<NodeState>) -> Result<Arc<NodeState>, Status> {
-    node.upgrade().ok_or_else(|| Status::Unavailable("the node has stopped".into()))
+    node.upgrade().ok_or_else(build_stopped_status)
 }

@@ -261,12 +261,11 @@ impl Environment {
 
     /// Adds the effects that no request has to the summary. Call it when the last request is settled.
     pub async fn flush_effects(&self) {
-        let ended_at = Instant::now();
-        let deadline = self.pool.borrow().find_pairing_deadline();
+        let deadline = self.pool.borrow_mut().end_requests(Instant::now());
         if let Some(deadline) = deadline {
             tokio::time::sleep_until(deadline.into()).await;
         }
-        self.pool.borrow_mut().flush(ended_at..Instant::now(), self.context.replay_position.get());
+        self.pool.borrow_mut().flush(Instant::now(), self.context.replay_position.get());
     }
 
     /// The cursor must stay before this timestamp, until an effect is paired, explained or reported.

@@ -28,6 +28,8 @@ use crate::values::Values;
 const PAIRING_DELAY: Duration = Duration::from_millis(250);
 /// The two sides run a periodic job at most this far apart.
 const MAX_JOB_OFFSET: Duration = Duration::from_secs(2);
+/// The same on an overloaded host, where one side starts much later.
+const MAX_START_OFFSET: Duration = Duration::from_secs(15);
 /// How many effects of the other side are tried as the counterpart of a new one.
 const MAX_ATTEMPT_COUNT: usize = 96;
 /// How many of an effect's rows are looked for among those of its contenders.
@@ -41,6 +43,15 @@ struct PendingEffect {
     shape: u64,
     /// Present once it has contenders.
     contended: Option<Rc<ContendedEffect>>,
+}
+
+impl PendingEffect {
+    /// Returns until when it waits for the other side's first, if it is an unexplained removal of nothing.
+    fn get_removal_deadline(&self) -> Option<Instant> {
+        let is_waiting = self.unowned.effect.as_write().is_some_and(|write| write.is_no_op)
+            && self.contended.as_ref().is_none_or(|contended| !contended.is_explained.get());
+        is_waiting.then(|| self.unowned.interval.end + MAX_START_OFFSET)
+    }
 }
 
 /// Compares the candidate's effect with the control's. Returns `None` if they differ.
@@ -171,6 +182,7 @@ impl EffectPool {
             expired.drain(..expired.len().saturating_sub(MAX_EXPIRED_COUNT));
             expired.retain(|effect| {
                 effect.contended.as_ref().is_some_and(|shared| Rc::strong_count(shared) > 1)
+                    || effect.get_removal_deadline() > Some(now)
             });
             let waiting = pending.iter_mut().skip_while(|effect| effect.contended.is_some());
             effects.extend(
@@ -249,7 +261,9 @@ impl EffectPool {
     /// Keeps shared removals and what follows `ended_at` from being reported as uncompared. Their
     /// contenders are still executed again.
     fn excuse_unreported_effects(&self) {
-        for PendingEffect { unowned, contended, .. } in self.pending.iter().flatten() {
+        for PendingEffect { unowned, contended, .. } in
+            self.pending.iter().chain(&self.expired).flatten()
+        {
             if let Some(contended) = contended.as_ref().filter(|it| !it.is_explained.get())
                 && (self.no_op_removals.is_shared(contended.side, &unowned.effect)
                     || contended.is_excusable()
@@ -300,21 +314,22 @@ impl EffectPool {
         end + PAIRING_DELAY <= now && self.pending.iter().all(is_assigned)
     }
 
-    /// Returns until when the other side's job may still make the counterpart of an unexplained effect.
-    pub fn find_pairing_deadline(&self) -> Option<Instant> {
+    /// Records that the last request was settled at `ended_at`, so that later effects are only counterparts.
+    /// Returns until when the other side's job may still make that of an unexplained effect.
+    pub fn end_requests(&mut self, ended_at: Instant) -> Option<Instant> {
+        self.ended_at = Some(ended_at);
         let is_open = |effect: &&PendingEffect| {
             effect.contended.as_ref().is_none_or(|contended| !contended.is_explained.get())
         };
         let times = self.pending.iter().flatten().filter(is_open).map(|it| it.unowned.interval.end);
-        times.max().map(|time| time + self.call_window.min(MAX_JOB_OFFSET))
+        let effects = self.pending.iter().chain(&self.expired).flatten();
+        let deadlines = times.map(|time| time + self.call_window.min(MAX_JOB_OFFSET));
+        deadlines.chain(effects.filter_map(PendingEffect::get_removal_deadline)).max()
     }
 
-    /// Reports the effects that are still unpaired, when no request is open any more. Those of
-    /// `final_wait` are only counterparts.
-    pub fn flush(&mut self, final_wait: Range<Instant>, timestamp: Timestamp) {
-        self.ended_at = Some(final_wait.start);
-        self.excuse_unreported_effects();
-        let now = final_wait.end + PAIRING_DELAY + self.call_window;
+    /// Reports the effects that are still unpaired, when no request is open any more.
+    pub fn flush(&mut self, now: Instant, timestamp: Timestamp) {
+        let now = now + PAIRING_DELAY + self.call_window;
         self.assign_contenders(now, timestamp, &Routes::default());
         (self.pending, self.expired) = Default::default();
     }
@@ -362,7 +377,7 @@ mod tests {
     }
 
     fn is_summary_empty(mut pool: EffectPool) -> bool {
-        pool.flush(Instant::now()..Instant::now(), Timestamp(0));
+        pool.flush(Instant::now(), Timestamp(0));
         pool.summary.take() == RunSummary::default()
     }
 
@@ -399,6 +414,25 @@ mod tests {
     }
 
     #[test]
+    fn a_removal_of_nothing_waits_for_a_side_that_started_later() {
+        let (mut pool, start) = (EffectPool::new(CALL_WINDOW, Rc::default()), Instant::now());
+        for (side, time) in [(Side::Candidate, start), (Side::Control, start + CALL_WINDOW * 2)] {
+            let write = shadowtee_diff::StoreWrite {
+                is_no_op: true,
+                ..shadowtee_diff::StoreWrite::from_crash()
+            };
+            let (effect, interval) = (Effect::Write(write.into()), time..time);
+            pool.add_effect(side, UnownedEffect { effect, recording: None, interval }, &mut |_| {
+                None
+            });
+            for elapsed in [PAIRING_DELAY * 12, CALL_WINDOW * 2] {
+                pool.assign_contenders(time + elapsed, Timestamp(0), &Routes::default());
+            }
+        }
+        assert!(is_summary_empty(pool));
+    }
+
+    #[test]
     fn an_effect_after_the_last_verdict_is_only_a_counterpart() {
         let (mut pool, end) = (EffectPool::new(CALL_WINDOW, Rc::default()), Instant::now());
         let add_call = |pool: &mut EffectPool, side, time| {
@@ -408,10 +442,10 @@ mod tests {
             pool.add_effect(side, unowned, &mut |_| Some(EffectState::Paired));
         };
         add_call(&mut pool, Side::Candidate, end);
-        let deadline = pool.find_pairing_deadline().unwrap();
+        let deadline = pool.end_requests(end).unwrap();
         assert_eq!(deadline, end + MAX_JOB_OFFSET);
         (0..2).for_each(|_| add_call(&mut pool, Side::Control, deadline));
-        pool.flush(end..deadline, Timestamp(0));
+        pool.flush(deadline, Timestamp(0));
         assert_eq!(pool.summary.take(), RunSummary::default());
     }
 
