@@ -205,8 +205,5 @@ Testers (models) saw these once or read them from the code. None has a script, a
   a route's two waits for a late commit.
 - An unrelated crash of the control may hide the candidate's crash.
 
-**Slow replays:** in the short accuracy test, one request whose control never reproduced production got at least 18 passes of its
-session, 10 s each, after all others had finished. Three runs of that test took 5, 8 and 15 minutes on a shared machine.
-
 **Not tested:** Envoy's hot restart, faults during Redis and Kafka replays, a standby as the source, a failover of production, the servers'
 check of roles, the installed Debian package and the chart.

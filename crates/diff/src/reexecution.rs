@@ -274,7 +274,7 @@ impl Reexecution {
     }
 
     /// Whether `round` lacks one of the deciding round's deviations in each field in which the candidate
-    /// is blamed. If there is none, whether it has a deviation that the concurrent replay has shown.
+    /// is blamed. If there is none, whether it has a deviation, in a field of the concurrent replay's if that had any.
     pub fn is_changed_in(&self, comparator: &Comparator, round: &Round) -> bool {
         let timestamp = round.production.capture.header.timestamp;
         let scope = Scope::new(&comparator.settings, &self.route, timestamp);
@@ -288,6 +288,7 @@ impl Reexecution {
             });
         }
         match changes.is_empty() {
+            true if self.limits.shown_fields.is_empty() => !deviations.is_empty(),
             true => deviations.iter().any(|found| self.limits.shown_fields.contains(&found.field)),
             false => changes.into_values().all(|is_changed| is_changed),
         }

@@ -27,6 +27,8 @@ pub(crate) struct Session {
     pub has_unpatched_rows: Cell<bool>,
     /// The same for a row that is a mismatch already, so that the gate has failed.
     pub has_rejected_rows: Cell<bool>,
+    /// Whether no lane has reproduced one of its requests to a route whose writes need patches.
+    pub has_unreproduced_write: Cell<bool>,
     /// If set, every further request of the session is dropped.
     pub drop_reason: Cell<Option<DropReason>>,
     /// Whether one of its requests was not saved or not replayed.

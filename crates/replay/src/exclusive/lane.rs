@@ -267,7 +267,9 @@ impl Lane {
         reexecution: &mut Reexecution,
     ) -> Result<(), ReplayError> {
         let context = self.context.clone();
-        if !reexecution.contradicts_screening(&context.comparator) {
+        let is_unfounded_match = subject.may_lack_own_values
+            && reexecution.get_verdict(&context.comparator) == VerdictKind::Match;
+        if !is_unfounded_match && !reexecution.contradicts_screening(&context.comparator) {
             return Ok(());
         }
         let (recent_rows, values) = (self.list_incomplete_rows(inputs.0), subject.list_values());

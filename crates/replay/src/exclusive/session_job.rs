@@ -19,6 +19,8 @@ use crate::run_log::RunLog;
 const MAX_FAILURE_COUNT: usize = 2;
 /// A job in which a further request lacks a response in this many passes gets no verdicts.
 const MAX_DISCARDED_PASS_COUNT: usize = 4;
+/// A request with a lane's result gets no further pass if this many have not reproduced it.
+const MAX_UNREPRODUCED_PASS_COUNT: u32 = 8;
 
 /// A request that needs a verdict.
 pub(crate) struct SessionTarget {
@@ -30,6 +32,7 @@ pub(crate) struct SessionTarget {
     /// The same for every pass.
     pub min_wait: Duration,
     pub measuring: Measuring,
+    pub has_lane_result: bool,
     /// Whether the sides did the same in the concurrent replay.
     pub were_sides_equal: bool,
     /// Whether it precedes every request that was answered after it, even one that began earlier.
@@ -114,11 +117,18 @@ impl SessionJob {
     pub fn update_decisions(&mut self, context: &RunContext) {
         let version = context.routes.borrow().background_jobs.version();
         let has_new_jobs = std::mem::replace(&mut self.background_version, version) != version;
-        for reexecution in &mut self.reexecutions {
+        for (reexecution, target) in self.reexecutions.iter_mut().zip(&self.targets) {
             // The rounds may have had the effects of a background job that has just been found.
             reexecution.take_if(|found| has_new_jobs && found.has_effect_deviation());
             if let Some(found) = reexecution.as_mut().filter(|it| it.get_repetition().is_some()) {
                 found.update_decision(&context.comparator);
+                if target.has_lane_result
+                    && self.pass_count >= MAX_UNREPRODUCED_PASS_COUNT
+                    && found.get_repetition().is_some()
+                    && !found.is_reproduced()
+                {
+                    found.withhold_verdict(InconclusiveReason::Nondeterministic);
+                }
             }
         }
     }

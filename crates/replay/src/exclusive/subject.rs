@@ -39,6 +39,8 @@ pub(crate) struct Subject {
     pub shown_fields: Vec<String>,
     /// Whether the sides did the same there.
     pub were_sides_equal: bool,
+    /// Whether neither its lane nor the concurrent replay may have what its session wrote to a new column.
+    pub may_lack_own_values: bool,
     /// When production answered the last write of its session that preceded it.
     pub previous_write_at: Timestamp,
     /// Another request of its route, for a process that has served none.
@@ -104,6 +106,7 @@ impl Subject {
             has_deviated: Cell::default(),
             shown_fields: Vec::new(),
             were_sides_equal: false,
+            may_lack_own_values: false,
             previous_write_at: Timestamp::default(),
             predecessor: None,
             earlier_writes: Vec::new(),

@@ -125,6 +125,8 @@ impl Partition {
             subject.were_sides_equal =
                 !screened.may_differ() && !screened.screening.has_call_deviation();
             subject.shown_fields = screened.screening.list_candidate_fields();
+            subject.may_lack_own_values = screened.session.has_unreproduced_write.get()
+                && !screened.screening.is_reproduced();
             subject.previous_write_at = screened.previous_write_at;
             if let Some(request) = suspect.predecessor.as_ref().filter(|_| screened.may_differ()) {
                 subject.predecessor =
@@ -274,6 +276,11 @@ impl Partition {
                     suspect.provisional_commit = has_patches.then_some(committed_at);
                     self.lanes.push(suspect);
                     return Ok(());
+                }
+                if !reexecution.is_reproduced()
+                    && context.routes.borrow().has_patches(screened.route)
+                {
+                    session.has_unreproduced_write.set(true);
                 }
                 self.weigh_lane_result(suspect, need, reexecution)
             }

@@ -220,6 +220,7 @@ impl Partition {
                 is_ordered_by_end: suspect.keeps_response_order,
                 min_wait: self.plan_min_wait(suspect),
                 measuring: self.plan_measuring(suspect),
+                has_lane_result: suspect.lane_result.is_some(),
             });
             let job = SessionJob::new(&self.context, generation, targets.collect());
             let job_count = &self.session_replays.job_count;
