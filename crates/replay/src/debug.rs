@@ -85,6 +85,7 @@ pub(crate) fn build_job(
     requests: &[RecordedRequest],
 ) -> SessionJob {
     let to_target = |request: &RecordedRequest| SessionTarget {
+        has_lane_result: false,
         min_wait: Duration::ZERO,
         were_sides_equal: false,
         is_ordered_by_end: false,
