@@ -193,7 +193,13 @@ Testers (models) saw these once or read them from the code. None has a script, a
 - A session replay that crosses `max_age` loses history.
 - A rollover at `max_age`, or a suspect that precedes its lane's generation, may lose patches.
 - Sessions share a sandbox service's state.
+- Once each, under load: `verdicts/random_sample_is_mismatch.py` had 2 false mismatches, and the gate failed in
+  `reviews/added_cache_fails_gate_under_concurrency.py`, `core/other_sessions_cache_is_mismatch.py` and `stores/kafka_heartbeat_slows_replay.py`.
 - Once, at a load average of 151, production's own version failed the gate with uncompared rows after a sandbox process's pause.
+
+**Sensitive values**
+
+- A TOML error prints its whole line, which can have a password. A postcode as a JSON key is stored.
 
 **Wrong counts, and missing verdicts**
 
