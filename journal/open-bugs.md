@@ -120,7 +120,6 @@ An empty cell means that no test shows what is open.
 | B12 | No state reproduces a request with another's commit between its transactions, one more than 60 s behind its lane, or a session of over 8,192 requests. File times and monotonic lifetimes stay real. | `verdicts/commit_between_transactions_is_inconclusive.py` |
 | TIMER-2 | Since the fix of UPKEEP-9, any change of the fingerprint hides all earlier context-free calls. A service that needs one to start leaves its run pending. | `connectors/policy_edit_loses_startup_call.py` |
 | WIRE-4, WIRE-5, in part | A partition reads the context-free calls before the newest 1,024 for only 2 s, and up to 32 MiB. A busier route can displace a token's recording, or the 200 before a poll's 304s. The log has no index by route. | `core/large_recordings_displace_token_recording.py` |
-| WIRE-9 | The calls of a request with signed `baggage` have no context in production, but get one in the replay, so they find no recording. | `connectors/signed_baggage_loses_recordings.py` |
 | TABLE-13, in part | With a migration's trigger, the undo is a transaction of its own, so a job that deletes its rows can fail a lane. | `database/lane_with_trigger_fails_beside_poller.py` |
 | B10, in part | `SQL_ASCII` bytes that are not UTF-8 fail the snapshot, and tables above 128 MiB are reordered. | `copies_an_sql_ascii_database_with_bytes_that_are_not_utf8` |
 | DATABASE-7 = TABLE-5, in part | A keyless table of fixed-width columns has its rows twice in the follower if one transaction truncates, fills and rewrites it, or the rewrite is read after a later truncation. | `a_rewrite_is_noticed_in_the_transaction_that_reloads_a_table_of_fixed_width` |
@@ -212,5 +211,5 @@ Testers (models) saw these once or read them from the code. None has a script, a
   a route's two waits for a late commit.
 - An unrelated crash of the control may hide the candidate's crash.
 
-**Not tested:** Envoy's hot restart, faults during Redis and Kafka replays, a standby as the source, a failover of production, the servers'
-check of roles, the installed Debian package and the chart.
+**Not tested:** a standby as the source, a failover of production,
+the installed Debian package and the chart.
