@@ -3,7 +3,7 @@ objects in the object store.
 
 Trigger: the log nodes are stopped, their directories are copied to another data directory (a new
 host or disk), and they start there under the same names and addresses. A plain `teardown --yes`,
-without `--object-store`, then cleans up the former data directory.
+without `--object-store`, cleans up the former data directory, both before and after that start.
 Actual: it empties the running log's prefix, so every tiered capture is lost.
 Control: the former data directory is deleted with `rm -r`.
 Cause: `find_objects` (shadowtee/src/commands/teardown/mod.rs) concludes that every log node is on
@@ -17,6 +17,12 @@ from deployment import IS_CONTROL, Deployment, HarnessError, run_check, wait_unt
 from operator_tools import export_item_ids, list_objects, start_object_store
 
 REQUEST_COUNT = 200
+
+
+def tear_down_former_directory(deployment):
+    arguments = ["teardown", "--yes", "--config", "former.toml"]
+    result = deployment.run_command(*arguments, is_checked=False)
+    print(f"exit status {result.returncode}\n{result.stdout}{result.stderr}")
 
 
 def check_teardown():
@@ -41,15 +47,18 @@ def check_teardown():
         for name in log_names:
             deployment.stop_node(name)
         shutil.copytree(deployment.directory / "former", deployment.directory / "current")
+        object_names = list_objects(deployment)
+        if not IS_CONTROL:
+            tear_down_former_directory(deployment)
+        if list_objects(deployment) != object_names:
+            return False, f"{len(object_names)} objects", len(list_objects(deployment))
         for name in log_names:
             deployment.start_node("log", name, config="current.toml")
         deployment.wait_until_healthy()
         if IS_CONTROL:
             shutil.rmtree(deployment.directory / "former")
         else:
-            arguments = ["teardown", "--yes", "--config", "former.toml"]
-            result = deployment.run_command(*arguments, is_checked=False)
-            print(f"exit status {result.returncode}\n{result.stdout}{result.stderr}")
+            tear_down_former_directory(deployment)
         try:
             actual = len(export_item_ids(deployment))
         except HarnessError as error:

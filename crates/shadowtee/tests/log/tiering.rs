@@ -510,10 +510,16 @@ async fn a_corrupt_object_is_reported_and_never_served_and_teardown_deletes_the_
     for name in LOG_NODES.iter().chain(&["controller-1", "agent-1"]) {
         cluster.stop(name, Signal::KILL);
     }
-    // One host of several must not delete what the others still need.
     let other_path = path.as_ref().replace("/shard-0/", "/shard-1/").into();
     server.client.put(&other_path, vec![1].into()).await.unwrap();
     let object_count = server.list_objects().await.len();
+    // The stopped nodes may have moved to a copy of this directory.
+    let output = cluster.run(&["teardown", "--yes"]).await;
+    assert_contains(&String::from_utf8_lossy(&output.stderr), "Pass --object-store");
+    assert!(!output.status.success() && server.list_objects().await.len() == object_count);
+    assert!(cluster.config.get_node_directory("log", "log-1").exists());
+
+    // One host of several must not delete what the others still need.
     let config = std::fs::read_to_string(cluster.path().join("shadowtee.toml")).unwrap();
     let host_config = config.replace("[cluster]\n", "[cluster]\ndata_directory = 'host'\n");
     std::fs::write(cluster.path().join("host.toml"), host_config).unwrap();

@@ -31,8 +31,8 @@ pub struct Arguments {
     /// Removes the data. Without it, the command only lists it.
     #[arg(long)]
     yes: bool,
-    /// Also removes the whole log's objects from [storage.object_store]. This is the default only
-    /// if every log node is on this host.
+    /// Also removes the whole log's objects from [storage.object_store]. Never pass it for a data
+    /// directory from which the log has moved.
     #[arg(long)]
     object_store: bool,
     /// Prints the list as JSON.
@@ -78,7 +78,7 @@ async fn find_slot(config: &Config, removes: bool) -> anyhow::Result<Option<Stri
 }
 
 /// Returns the URL and size of each shard's objects in `[storage.object_store]`. With
-/// `arguments.yes`, it deletes them.
+/// `arguments.yes` and `arguments.object_store`, it deletes them.
 async fn find_objects(
     config: &Config,
     arguments: &Arguments,
@@ -114,7 +114,7 @@ async fn find_objects(
         let shard_store = store.with_prefix(&prefix);
         let path = Path::new(&store_config.bucket).join(&store_config.prefix).join(prefix);
         items.push((format!("s3://{}", path.display()), shard_store.get_stored_bytes().await?));
-        if arguments.yes {
+        if arguments.yes && arguments.object_store {
             shard_store.delete_all_objects().await?;
         }
     }
@@ -146,6 +146,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         "nothing is removed from this host, because [storage.object_store] may still have captures. \
          If the store is gone, delete that section first",
     )?;
+    // A stopped log's directory equals its copies, so nothing proves that no copy needs the objects.
+    if !arguments.object_store && !objects.is_empty() {
+        let reason = "the log has objects in [storage.object_store], and still needs them if it has \
+                      moved from cluster.data_directory. Pass --object-store to delete them. To keep \
+                      them, use a configuration without that section";
+        ensure!(!arguments.yes, "nothing is removed, because {reason}");
+        print_diagnostic!("--yes alone removes nothing, because {reason}.");
+    }
     items.extend(objects.into_iter().map(|(url, size)| ("tiered captures", url, ByteSize(size))));
     for (name, content) in SUBDIRECTORIES {
         let directory = data_directory.join(name);
