@@ -108,6 +108,7 @@ fn starter_cluster_survives_failures_and_is_removed_by_teardown() {
     });
 
     stop_cluster(supervisor);
+    assert_contains(&run(1, &["doctor"]), "no controller or log node answers");
     fs::write(directory.join("data/notes.txt"), "not shadowtee's").unwrap();
     assert_contains(&run(0, &["teardown"]), "With --yes");
     assert!(directory.join("data/log/log-1").exists());

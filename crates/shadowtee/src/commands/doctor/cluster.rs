@@ -1,5 +1,6 @@
 //! Checks of the running cluster.
 
+use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{bail, ensure};
@@ -33,6 +34,16 @@ pub async fn check_cluster(option: &ConfigOption) -> Vec<Check> {
             );
             return vec![Check::new("cluster", Outcome::Failed, detail)];
         }
+        let mut directories = (admin.config.list_nodes())
+            .map(|(role, name)| admin.config.get_node_directory(role, name));
+        if let Some(directory) = directories.find(|directory| has_node_data(directory)) {
+            let detail = format!(
+                "no controller or log node answers, although a node has run in {}: start the cluster, \
+                 as with `shadowtee up`",
+                directory.display()
+            );
+            return vec![Check::new("cluster", Outcome::Failed, detail)];
+        }
         let detail = "no controller answers. After `shadowtee up`, this also checks keys, clocks and context propagation";
         return vec![Check::new("cluster", Outcome::Skipped, detail)];
     };
@@ -48,6 +59,12 @@ pub async fn check_cluster(option: &ConfigOption) -> Vec<Check> {
         Err(error) => checks.push(Check::from_result("log", Err(error))),
     }
     checks
+}
+
+/// A disk that is mounted at `directory` before the node's first start has only `lost+found`.
+fn has_node_data(directory: &Path) -> bool {
+    let mut entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.any(|entry| entry.file_name() != "lost+found")
 }
 
 /// Returns the address of a controller or log node that accepts a connection.
