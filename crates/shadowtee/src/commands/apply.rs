@@ -53,11 +53,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Arguments { sample_ratio, disable, enable, .. } = arguments;
     let enabled = (disable || enable).then_some(enable);
     let change = match (enabled, sample_ratio) {
-        (None, None) => {
-            let settings = preserve_live_run(&config, &controller, load_settings(&config)?).await?;
-            check_run_keys(&config, &controller).await?;
-            SettingsChange::Replace(Box::new(settings))
-        }
+        (None, None) => build_replacement(&config, &controller, load_settings(&config)?).await?,
         _ => SettingsChange::Adjust { enabled, sample_ratio },
     };
     let VersionedSettings { version, settings } = controller.change_settings(change).await?;
@@ -77,9 +73,24 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// Returns the change that activates `settings`, which are those of `config`.
+pub async fn build_replacement(
+    config: &Config,
+    controller: &ControllerClient,
+    settings: Settings,
+) -> Result<SettingsChange, ControllerError> {
+    let settings = preserve_live_run(config, controller, settings).await?;
+    check_run_keys(config, controller).await?;
+    Ok(SettingsChange::Replace(Box::new(settings)))
+}
+
 /// Fails if the key of `config` would replace the one that a running run needs. A worker has one key.
-async fn check_run_keys(config: &Config, controller: &ControllerClient) -> anyhow::Result<()> {
-    let key = Key::load(&config.masking.key_file)?;
+async fn check_run_keys(
+    config: &Config,
+    controller: &ControllerClient,
+) -> Result<(), ControllerError> {
+    let key = Key::load(&config.masking.key_file)
+        .map_err(|error| ControllerError::Refused(error.to_string()))?;
     let has_other_key = |policy: &ActivePolicy| {
         Policy::parse_stored(&policy.text)
             .is_ok_and(|stored| Masker::new(&key, &stored).fingerprint() != policy.fingerprint)
@@ -88,11 +99,11 @@ async fn check_run_keys(config: &Config, controller: &ControllerClient) -> anyho
     // The controller itself refuses any change under a run without an end.
     let mut runs = runs.iter().filter(|run| run.is_running() && run.end.is_some());
     if let Some(run) = runs.find(|run| has_other_key(&run.policy)) {
-        anyhow::bail!(
+        return Err(ControllerError::Refused(format!(
             "masking.key_file is not the key of run {0}, which is still running: use `shadowtee run \
              stop {0} --wait` or `shadowtee run cancel {0}`, and apply again",
             run.id
-        );
+        )));
     }
     Ok(())
 }
@@ -109,7 +120,7 @@ pub fn load_settings(config: &Config) -> anyhow::Result<Settings> {
 
 /// Returns `settings` with the policy of a live run that an earlier release started with the same
 /// key and rules. The fingerprint covers the algorithm's version, and no run can span its change.
-pub async fn preserve_live_run(
+async fn preserve_live_run(
     config: &Config,
     controller: &ControllerClient,
     settings: Settings,

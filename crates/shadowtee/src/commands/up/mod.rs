@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use serde_json::json;
 use shadowtee_capture::RunId;
-use shadowtee_cluster::{ControllerError, Settings, SettingsChange};
+use shadowtee_cluster::{ControllerError, Settings};
 use shadowtee_config::SnapshotMethod;
 use shadowtee_database::SnapshotStore;
 use shadowtee_logging::{print_diagnostic, print_status};
@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 use self::health::{print_problem_changes, wait_for_replay};
 pub use self::nodes::Nodes;
 use self::nodes::build_own_command;
-use super::apply::{load_settings, preserve_live_run};
+use super::apply::{build_replacement, load_settings};
 use super::options::{Admin, ConfigOption};
 use super::run::{StartArguments, start_run};
 use super::shutdown::listen_for_shutdown;
@@ -164,9 +164,11 @@ async fn wait_until_healthy(admin: &Admin, settings: Settings) -> anyhow::Result
     let mut pending_change = Some(settings);
     let mut find_problems = async || {
         if let Some(settings) = pending_change.clone() {
-            let settings = preserve_live_run(&admin.config, &admin.controller, settings).await?;
-            let change = SettingsChange::Replace(Box::new(settings));
-            match admin.controller.change_settings(change).await {
+            let activation = async {
+                let change = build_replacement(&admin.config, &admin.controller, settings).await?;
+                admin.controller.change_settings(change).await
+            };
+            match activation.await {
                 // The remedy is a command that needs the nodes.
                 Err(error @ ControllerError::Refused(_)) => {
                     print_diagnostic!(
