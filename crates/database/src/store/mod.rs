@@ -271,6 +271,28 @@ impl SnapshotStore {
         Ok(())
     }
 
+    /// Deletes the snapshots that precede `successor` and are not in `generations`, the catalog of a
+    /// controller that may have been restored.
+    pub fn remove_unlisted_snapshots(
+        &self,
+        generations: &[Generation],
+        successor: &Generation,
+    ) -> Result<()> {
+        for path in list_directory(&self.directory)? {
+            let name = get_name(&path);
+            if name < get_name(&successor.directory)
+                && generations.iter().all(|generation| get_name(&generation.directory) != name)
+                && Snapshot::is_at(&path)
+            {
+                let timestamps = generations.iter().map(|generation| generation.timestamp);
+                self.remove_changes_before(timestamps.min().unwrap_or_default())?;
+                self.remove_entry(&path)?;
+                tracing::info!("deleted the snapshot {name}, which no generation names");
+            }
+        }
+        Ok(())
+    }
+
     /// Moves `path` into a partial snapshot first, so that an interrupted removal is finished later.
     fn remove_entry(&self, path: &Path) -> Result<()> {
         let partial = self.create_partial()?;

@@ -178,3 +178,24 @@ fn a_worker_that_missed_the_last_removal_deletes_its_copy() {
     store.remove_unlisted_copies(&[], &[build_generation(&store, 10)]).unwrap();
     assert!(!path.exists(), "the copy remains");
 }
+
+#[test]
+fn a_snapshot_that_the_catalog_lacks_expires_before_its_successor() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let generations = [10, 20, 30, 40, 50].map(|time| build_generation(&store, time));
+    let get_path = |it: &Generation| directory.path().join(get_segment_path(it.timestamp));
+    fs::create_dir(directory.path().join(CHANGES_DIRECTORY)).unwrap();
+    for generation in &generations {
+        fs::create_dir_all(generation.directory.join("data")).unwrap();
+        for name in ["manifest.json", "data/PG_VERSION"] {
+            fs::write(generation.directory.join(name), "").unwrap();
+        }
+        fs::write(get_path(generation), "").unwrap();
+    }
+    let listed = [1, 3].map(|index| generations[index].clone());
+    store.remove_unlisted_snapshots(&listed, &listed[1]).unwrap();
+    let generations = generations.each_ref();
+    assert_eq!(generations.map(|it| it.directory.exists()), [false, true, false, true, true]);
+    assert_eq!(generations.map(|it| get_path(it).exists()), [false, true, true, true, true]);
+}

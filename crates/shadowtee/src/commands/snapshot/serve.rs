@@ -232,4 +232,15 @@ async fn remove_expired_generations(
             Err(error) => tracing::debug!("keeping generation {}: {error:#}", generation.id),
         }
     }
+    // A snapshot that a restored controller lacks expires by the same rule.
+    let max_age = admin.config.replay.max_age;
+    if let Some(successor) = generations.iter().rfind(|it| it.timestamp + max_age <= purged_through)
+    {
+        let store = SnapshotStore::new(&admin.config);
+        let (generations, successor) = (generations.to_vec(), successor.clone());
+        let remove = move || store.remove_unlisted_snapshots(&generations, &successor);
+        if let Err(error) = run_blocking(remove).await {
+            tracing::debug!("cannot delete the unlisted snapshots yet: {error:#}");
+        }
+    }
 }
