@@ -17,8 +17,12 @@ the ledger counted 16,384 unsent requests as `gateway_lost`. A duplicate with se
 fetches carry the group's identity. The controller activates no fingerprint on a replaced shard until every configured log node has answered
 without a conflict, and without a fingerprint the shard neither saves nor resets an agent.
 
+**Third fix.** `capture export`, `scan` and `ledger` still read a duplicate that they reached first, and the export exited with 0. They now apply the
+controller's check to each shard without a fingerprint, and exit with 2. So before the first `apply` they need every configured log node.
+
 **Cost.** Four new method names, with a fallback for earlier releases. A replaced log waits for every log node in the controller's configuration.
 
-**Limits.** A controller whose configuration lists only the duplicate's nodes cannot tell. `capture export` and `ledger` read the duplicate if they reach it first.
+**Limits.** A controller whose configuration lists only the duplicate's nodes cannot tell.
 
-**Tests.** `two_groups_of_one_name_exchange_no_entries`, `reviews/empty_founder_joins_with_own_group.py`.
+**Tests.** `two_groups_of_one_name_exchange_no_entries`, `reviews/empty_founder_joins_with_own_group.py`,
+`commands_refuse_a_new_shard_while_another_log_node_may_hold_its_captures`, `reviews/export_reads_duplicate_group.py`.

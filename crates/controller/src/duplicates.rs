@@ -5,11 +5,39 @@
 //! other log nodes can tell which.
 
 use shadowtee_cluster::{ReplicaListing, list_log_nodes};
+use shadowtee_config::Config;
 use shadowtee_log::{LogError, ShardStatus};
-use shadowtee_rpc::Role;
+use shadowtee_rpc::{Role, Transport};
 
 use crate::state::State;
 use crate::{Controller, LOG_TIMEOUT};
+
+fn is_new(status: &ShardStatus) -> bool {
+    status.active_fingerprint.is_none()
+}
+
+/// Returns why a new shard may be a duplicate, according to the log nodes in `config`.
+async fn find_obstacle(transport: &Transport, config: &Config) -> Option<String> {
+    let nodes = list_log_nodes(config);
+    let listing = ReplicaListing::fetch(transport, Role::Log, nodes, LOG_TIMEOUT).await;
+    let silences = (listing.unreachable.into_keys())
+        .map(|name| format!("log node {name}, which may hold an earlier one, does not answer"));
+    listing.conflicts.into_iter().chain(silences).next()
+}
+
+/// Fails if one of `statuses` may come from a duplicate, which lacks the shard's captures.
+pub async fn check_duplicate_shards(
+    transport: &Transport,
+    config: &Config,
+    statuses: &[ShardStatus],
+) -> Result<(), LogError> {
+    if let Some(status) = statuses.iter().find(|status| is_new(status))
+        && let Some(obstacle) = find_obstacle(transport, config).await
+    {
+        return Err(LogError::UnconfirmedShard { shard: status.shard, obstacle });
+    }
+    Ok(())
+}
 
 impl Controller {
     /// Replaces the status of each shard that may be a duplicate with an error.
@@ -17,17 +45,12 @@ impl Controller {
         &self,
         results: &mut [Result<ShardStatus, LogError>],
     ) {
-        let is_new = |status: &ShardStatus| status.active_fingerprint.is_none();
         if !results.iter().flatten().any(is_new)
             || !self.group.read_state(State::has_confirmed_policy)
         {
             return;
         }
-        let nodes = list_log_nodes(&self.config);
-        let listing = ReplicaListing::fetch(&self.transport, Role::Log, nodes, LOG_TIMEOUT).await;
-        let silences = (listing.unreachable.into_keys())
-            .map(|name| format!("log node {name}, which may hold an earlier one, does not answer"));
-        let Some(obstacle) = listing.conflicts.into_iter().chain(silences).next() else { return };
+        let Some(obstacle) = find_obstacle(&self.transport, &self.config).await else { return };
         for result in results.iter_mut() {
             if let Some(status) = result.as_ref().ok().filter(|status| is_new(status)) {
                 *result = Err(LogError::UnconfirmedShard {

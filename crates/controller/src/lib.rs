@@ -27,6 +27,7 @@ use shadowtee_replication::{Group, GroupOptions, Node};
 use shadowtee_rpc::{PeerVersions, Role, Router, Status, Transport};
 use tokio::sync::Notify;
 
+pub use crate::duplicates::check_duplicate_shards;
 use crate::progress::ProgressMonitor;
 use crate::registry::Registry;
 use crate::state::{Command, State};

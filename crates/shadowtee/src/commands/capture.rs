@@ -12,12 +12,11 @@ use serde::Serialize;
 use shadowtee_capture::{
     Capture, CaptureId, CaptureKind, Failure, Headers, Scheme, SessionId, Slot, Timestamp,
 };
-use shadowtee_log::{LogClient, TimeRange};
+use shadowtee_log::TimeRange;
 use shadowtee_logging::print_diagnostic;
-use shadowtee_rpc::{Role, Transport};
 
 use super::json_lines::{LineBuffer, LineWriter, split_batches};
-use super::options::ConfigOption;
+use super::options::{Admin, ConfigOption};
 
 /// Reads saved captures.
 #[derive(clap::Args)]
@@ -66,9 +65,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 async fn export_captures(arguments: ExportArguments) -> anyhow::Result<ExitCode> {
-    let config = arguments.config.load()?;
-    let transport = Transport::new(Role::Admin, config.cluster.credentials_directory.as_deref())?;
-    let log = LogClient::new(&transport, &config);
+    let admin = Admin::connect(&arguments.config)?;
+    let log = &admin.log;
     let now = log.get_cluster_time().await?;
     let (after, through) =
         (arguments.from.unwrap_or_default(), arguments.to.unwrap_or(now).min(now));
@@ -99,6 +97,7 @@ async fn export_captures(arguments: ExportArguments) -> anyhow::Result<ExitCode>
         }
     }
     writer.finish().await?;
+    admin.check_read_shards().await?;
     if let Some(purged_through) = reader.purged_through() {
         print_diagnostic!("retention has purged captures through {purged_through}");
     }

@@ -3,7 +3,8 @@
 use std::process::ExitCode;
 
 use shadowtee_capture::{DropCounts, DropReason};
-use shadowtee_log::{ClusterLedger, Ledger, ProducerState, RunLedger};
+use shadowtee_controller::check_duplicate_shards;
+use shadowtee_log::{ClusterLedger, Ledger, ProducerState, RunLedger, sum_ledgers};
 use shadowtee_logging::print_diagnostic;
 use shadowtee_tee::{CounterFile, CounterRecord};
 
@@ -38,12 +39,14 @@ pub struct Arguments {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Admin { config, log, .. } = Admin::connect(&arguments.config)?;
+    let Admin { config, log, transport, .. } = Admin::connect(&arguments.config)?;
     // Read first, so that the ledger is the newer of the two.
     let sockets = config.agents.keys().map(|name| config.get_agent_socket(name));
     let local_tees: Vec<_> =
         sockets.flat_map(|socket| CounterFile::list(&socket)).map(|file| file.record).collect();
-    let ledger = log.get_ledger().await?;
+    let statuses = log.get_shard_statuses().await?;
+    check_duplicate_shards(&transport, &config, &statuses).await?;
+    let ledger = sum_ledgers(&statuses);
     if arguments.json { print_json(&ledger) } else { print_ledger(&ledger, arguments.by_tee) }?;
     let mut failures: Vec<_> =
         local_tees.iter().filter_map(|tee| describe_uncounted_requests(tee, &ledger)).collect();

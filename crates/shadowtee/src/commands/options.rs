@@ -4,7 +4,8 @@ use std::path::PathBuf;
 
 use shadowtee_cluster::ControllerClient;
 use shadowtee_config::{Config, ConfigError};
-use shadowtee_log::LogClient;
+use shadowtee_controller::check_duplicate_shards;
+use shadowtee_log::{LogClient, LogError};
 use shadowtee_rpc::{Role, Transport};
 
 #[derive(clap::Args)]
@@ -31,6 +32,7 @@ pub struct Admin {
     pub config: Config,
     pub controller: ControllerClient,
     pub log: LogClient,
+    pub transport: Transport,
 }
 
 impl Admin {
@@ -43,6 +45,14 @@ impl Admin {
             controller: ControllerClient::new(&config, &transport),
             log: LogClient::new(&transport, &config),
             config,
+            transport,
         })
+    }
+
+    /// Fails if a shard that `log` has just read may be an empty duplicate.
+    pub async fn check_read_shards(&self) -> Result<(), LogError> {
+        // The read has succeeded, so it did not need a shard that is down.
+        let statuses = Vec::from_iter(self.log.read_shard_statuses().await.into_iter().flatten());
+        check_duplicate_shards(&self.transport, &self.config, &statuses).await
     }
 }

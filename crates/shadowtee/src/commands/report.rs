@@ -72,7 +72,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             || arguments.route.is_none() && !arguments.verdicts_only,
         "--route and --verdicts-only need --format jsonl"
     );
-    let Admin { config, controller, log } = Admin::connect(&arguments.config)?;
+    let Admin { config, controller, log, .. } = Admin::connect(&arguments.config)?;
     let mut report = Report::new(&controller.get_report(arguments.run).await?, &config.compare);
     if let Some(id) = arguments.baseline {
         report.compare_with(&Report::new(&controller.get_report(Some(id)).await?, &config.compare));

@@ -145,7 +145,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 pub async fn start_run(admin: &Admin, arguments: &StartArguments) -> anyhow::Result<Run> {
-    let Admin { config, controller, log } = admin;
+    let Admin { config, controller, log, .. } = admin;
     let mut request = RunRequest {
         spec: build_spec(config, arguments)?,
         start: arguments.from,

@@ -124,6 +124,7 @@ async fn scan_captures(admin: &Admin, scanner: &mut Scanner) -> anyhow::Result<u
             capture_count += 1;
         }
     }
+    admin.check_read_shards().await?;
     Ok(capture_count)
 }
 

@@ -45,3 +45,28 @@ async fn log_nodes_are_added_replaced_and_removed_without_losing_a_copy() {
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&output.stdout).contains("follower"), "{output:?}");
 }
+
+#[tokio::test]
+async fn commands_refuse_a_new_shard_while_another_log_node_may_hold_its_captures() {
+    let mut cluster = Cluster::create("shard_count = 1\n[storage]\nclosing_lag = '2s'", POLICY);
+    let text = std::fs::read_to_string(cluster.path().join("shadowtee.toml")).unwrap();
+    let lines = text.lines().filter(|it| !it.starts_with("log.") || it.starts_with("log.log-1"));
+    let outdated_path = cluster.path().join("outdated.toml");
+    std::fs::write(&outdated_path, Vec::from_iter(lines).join("\n")).unwrap();
+    cluster.config_overrides.insert("log-1".into(), outdated_path);
+    cluster.spawn("log-1");
+    for command in [&["ledger"][..], &["capture", "export"]] {
+        for (config_name, expected_status, expected_text) in [
+            ("outdated.toml", 0, ""),
+            ("shadowtee.toml", 2, "log node log-2, which may hold an earlier one"),
+        ] {
+            wait_until_ok(async || {
+                let output = cluster.run(&[command, &["--config", config_name]].concat()).await;
+                let is_expected = output.status.code() == Some(expected_status)
+                    && String::from_utf8_lossy(&output.stderr).contains(expected_text);
+                is_expected.then_some(()).ok_or(format!("{output:?}"))
+            })
+            .await;
+        }
+    }
+}
