@@ -12,10 +12,9 @@ An empty cell means that no test shows what is open.
 | L1 | A virtual machine that is restored with its memory looks like a paused one, so it votes with an old disk. Only the hypervisor's generation ID differs. Two lost disks and `--trust-disk` can lose entries too. | `promises/known_l1_restored_memory_votes.py` |
 | LOGBUG-8, in part | The last entry, or one of the 30 s before a power loss of every replica, looks like a torn write if it is corrupt everywhere, and ends the log. The file `committed` is not synced. | `a_last_entry_that_is_corrupt_on_every_replica_is_not_replaced` |
 | ADMIN-13, in part | A parent that was restored alone repeats its split only if the child answers within 5 s. Otherwise the child's captures are unreadable, and `status` names it. | `operations/restored_parent_loses_stopped_child.py` |
-| ADMIN-2, in part | After a restore has undone a split, a running tee is written off as `gateway_lost`. |  |
+| ADMIN-2, in part | After a restore has undone a split, a running tee is written off as `gateway_lost`. | `operations/undone_split_writes_off_running_tee.py` |
 | MAINT-1, in part | After a restore of the log, a finished run's requests stay pending, because the controller never reopens a run. The gate fails. | `operations/restored_log_leaves_finished_run_pending.py` |
-| REVIEW-23, in part | A controller whose file lists only the nodes of a duplicate group cannot detect it. `capture export` and `ledger` read the duplicate if they reach it first. |  |
-| UPKEEP-4, in part | `teardown` of a former directory deletes the object store if no log address of its file accepts a connection. |  |
+| REVIEW-23, in part | A controller whose file lists only the nodes of a duplicate group activates it, because a replaced log looks the same. Clients then use it. | `reviews/outdated_controller_uses_duplicate_group.py` |
 | L2 | The snapshot node is not replicated. Sessions of a lost generation are `overlay_lost` on a worker without a copy. | `promises/known_l2_generation_of_other_worker.py` |
 | L3 | A failover drops a session whose earlier requests exceed 32 MiB or were purged (`replay/src/history.rs`). | `promises/known_l3_long_session_after_failover.py` |
 
@@ -62,7 +61,7 @@ An empty cell means that no test shows what is open.
 |---|---|---|
 | MAINT-3, in part | A restored controller takes the kill switch from an agent, so it is undone if no agent has kept its process or its `settings.json`. | `a_restored_controller_keeps_the_kill_switch_without_an_agent` |
 | UPKEEP-8, in part | The controller's log is purged only by size, so it keeps the `environment` values that earlier builds stored in clear. | `operations/erasure_leaves_environment_and_service_logs.py` |
-| UPKEEP-6, in part | A generation that a restored controller lacks stays on disk. |  |
+| UPKEEP-6, in part | A generation that a restored controller lacks stays on disk until its captures expire. It has no ID for `snapshot remove`. | `operations/unlisted_generation_cannot_be_removed.py` |
 | S1, in part | Without `known_keys`, a key is stored if it is an English word, has 3 letters, or contains a common word. | `a_key_that_is_a_name_and_an_english_word_is_tokenized_without_known_keys` |
 | S2, in part | A cleared boolean that JSON or a form has only when true, or an undeclared one of Protocol Buffers, shows its value by its presence. | `a_boolean_that_json_omits_if_false_is_stored_alike_for_both_values` |
 | S3, in part | The detectors do not find names, addresses or bare numbers in a kept field. Tokenizing them would undo `keep`. | `a_name_in_a_kept_field_is_tokenized` |
@@ -70,7 +69,7 @@ An empty cell means that no test shows what is open.
 | S6, in part | Not hidden: a secret in `command` or a mount, a printed fragment that is no item, parameter or URL password of a value, and a second link to the key file. | `a_printed_prefix_of_an_environment_value_is_hidden` |
 | MASK-4, in part | `setup` takes a customer's own domain, or one or two subdomains that are English words, for a provider's. | `a_draft_names_no_customers_own_domain` |
 | S7 | Deterministic, format-preserving tokens of short values can be guessed. | `no_short_value_is_its_own_token` |
-| S8 | Certificates never expire and cannot be revoked singly. The chart's workers are `Unconfined` by default. |  |
+| S8 | Certificates never expire and cannot be revoked singly. The chart's workers are `Unconfined` by default. | `a_certificate_expires` |
 | CONNECT-25, in part | With a `sample_ratio` between 0 and 1, the calls of a request without the session cookie precede the cookie that decides, so they are saved. | `a_request_that_creates_an_unsampled_session_has_no_calls_copied` |
 | REVIEW-6, in part | So are those of a request whose offer of h2c, TLS or HTTP is then accepted. | `a_request_whose_offer_of_tls_is_accepted_has_no_calls_copied` |
 
@@ -89,7 +88,7 @@ An empty cell means that no test shows what is open.
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| B3 | Timestamps of two hosts are ordered only within their clock errors, which grow under overload. |  |
+| B3 | Timestamps of two hosts are ordered only within their clock errors, which grow under overload. | `requests_of_two_hosts_are_ordered_despite_asymmetric_delays` |
 | B4 | The map from a rotated cookie to its session is local to one tee. With several, or after its restart, the new session has a gap and lacks the guest's requests. | `promises/known_b4_cookie_rotation.py` |
 
 ## A correct candidate can fail the gate
@@ -138,8 +137,8 @@ An empty cell means that no test shows what is open.
 | B8 | Under overload, a backlog is `late` and large exchanges drop singly, which cuts sessions. A healed outage shed 1,757 copies in one of three runs. |  |
 | H3, in part | A shard is no longer handed to a leader that trails. That this caused the fleet's `late` captures is unconfirmed. |  |
 | H4 | With 300 agents and 16 shards on 8 contended cores, leaders change continually. |  |
-| H6, in part | `report` and `ledger` need every shard. Dictionaries no longer need shard 0. |  |
-| H8 | A rebooted replica waits for all other voters, so its shard stops while one is down. That is deliberate. |  |
+| H6, in part | `report` and `ledger` need every shard. Dictionaries no longer need shard 0. | `log/ledger_needs_every_shard.py` |
+| H8 | A rebooted replica waits for all other voters, so its shard stops while one is down. That is deliberate. | `a_rebooted_replica_needs_only_a_quorum` |
 | B13 | One gateway resumed after 2.04 s (target 2), and at a load average above 200 a failover took 17 s (target 15). |  |
 | H9, in part | Matching differing calls without a rare word is quadratic, a long poll holds its lane, and a service with a spinning thread is never idle. | `differing_calls_without_a_rare_word_are_each_compared_with_few_recordings` |
 | H2 | The replay benchmark with 100,000 captures did not finish in 170 s, where 50,000 take 15 to 36 s. The cause is unknown. |  |

@@ -11,7 +11,8 @@ leader accepts no record, closes no timestamp and denies no split. If the child 
 timestamp. The commands are those of any split.
 
 **Still true.** The parent must also start while the child is down. After 5 s the split is revoked ([ADMIN-2](admin-2-restore-before-split.md)), the child's
-captures stay unreadable, and `status` names it.
+captures stay unreadable, and `status` names it. Waiting longer is no fix: with the child's nodes down, the restored ones cannot know of the
+split, so every start of a shard would have to wait for every log node.
 
 **Cost.** With a silent peer, a node's shards accept no append in its first 500 ms.
 

@@ -282,3 +282,18 @@ async fn a_server_that_is_already_silent_gets_no_further_request() {
     let error = client.call_once(COUNT, &(), TIMEOUT).await.unwrap_err();
     assert!(error.is_transient() && !error.may_have_executed(), "{error}");
 }
+
+/// S8 in `journal/open-bugs.md`.
+#[test]
+#[should_panic(expected = "ca.pem is valid until the year 4096")]
+fn a_certificate_expires() {
+    use rustls::pki_types::CertificateDer;
+    use rustls::pki_types::pem::PemObject;
+
+    let directory = tempfile::tempdir().unwrap();
+    let credentials_directory = directory.path().join("credentials");
+    shadowtee_rpc::write_credentials_directory(&credentials_directory).unwrap();
+    let certificate = CertificateDer::from_pem_file(credentials_directory.join("ca.pem")).unwrap();
+    let never_expires = String::from_utf8_lossy(&certificate).contains("40960101000000Z");
+    assert!(!never_expires, "ca.pem is valid until the year 4096");
+}

@@ -171,3 +171,19 @@ fn an_imprecise_handover_starts_a_timeline_on_which_agents_are_precise_again() {
         assert!(agent.get_error(agent_time) < max_error, "{round_trip_ms} ms");
     }
 }
+
+/// B3 in `journal/open-bugs.md`.
+#[test]
+#[should_panic(expected = "the timestamps are reversed")]
+fn requests_of_two_hosts_are_ordered_despite_asymmetric_delays() {
+    let reference = ClockEstimate::define(1, START, REFERENCE.read(0));
+    let host = HostClock { origin: 0, drift_ppm: 0 };
+    let read_clock = |milliseconds: u64| host.read(milliseconds * 1_000_000);
+    let [first_host, second_host] = [(0, 10), (10, 20)].map(|(sent_at, received_at)| {
+        let sample = reference.take_sample(REFERENCE.read(10_000_000));
+        let samples = [(sample, read_clock(sent_at), read_clock(received_at))];
+        ClockEstimate::refine(None, &samples).unwrap()
+    });
+    let is_ordered = first_host.convert(read_clock(30)) < second_host.convert(read_clock(31));
+    assert!(is_ordered, "the timestamps are reversed");
+}

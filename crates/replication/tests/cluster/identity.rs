@@ -178,3 +178,18 @@ async fn two_groups_of_one_name_exchange_no_entries() {
     assert_eq!(cluster.get_group(0).get_status().leadership.leader, None);
     assert!(cluster.get_group(1).get_status().log_end_index < own_commands.len() as u64);
 }
+
+/// H8 in `journal/open-bugs.md`. A moved directory has no marker, like any after a reboot.
+#[tokio::test]
+#[should_panic(expected = "the phase is Consulting")]
+async fn a_rebooted_replica_needs_only_a_quorum() {
+    let mut cluster = Cluster::new(3, 3);
+    start_incarnation(&mut cluster).await;
+    cluster.stop_node(2).await;
+    cluster.stop_node(0).await;
+    copy_replica(&mut cluster, 0, "-rebooted");
+    cluster.start_node(0).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let phase = cluster.get_group(0).get_status().phase;
+    assert!(phase != ReplicaPhase::Consulting, "the phase is {phase:?}");
+}
