@@ -11,6 +11,7 @@
 mod changes;
 pub mod decoding;
 mod error;
+mod false_values;
 mod logical;
 mod migration;
 mod programs;

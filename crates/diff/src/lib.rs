@@ -19,6 +19,7 @@ mod differences;
 mod document;
 mod escape;
 mod evidence;
+mod false_fields;
 mod identifier;
 mod input;
 mod masked_time;

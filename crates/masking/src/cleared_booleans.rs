@@ -41,9 +41,7 @@ impl Masker {
                     Some(text) if column.type_name.starts_with("boolean") && text.contains('f') => {
                         "false"
                     }
-                    Some(text) if text == "0" || text.to_ascii_lowercase().contains("false") => {
-                        text
-                    }
+                    Some(text) if may_contain_false(text) => text,
                     _ => continue,
                 };
                 let mut walker =
@@ -58,6 +56,35 @@ impl Masker {
         selectors.iter().map(|selector| format!("{table}.{selector}")).collect()
     }
 
+    /// Lists the cleared booleans of the masked Redis key `name`, each as `template.selector`. Each of its
+    /// `contents` has the name of its field, if any.
+    pub fn list_cleared_contents(
+        &mut self,
+        name: &[u8],
+        mut contents: Vec<(Option<&[u8]>, &[u8])>,
+    ) -> Vec<String> {
+        // Binary content may be MessagePack.
+        contents
+            .retain(|(_, content)| crate::redis::to_text(content).is_none_or(may_contain_false));
+        if contents.is_empty() {
+            return Vec::new();
+        }
+        let mut template = String::new();
+        let selectors = self.collect_cleared_selectors(|masker| {
+            let Ok(mut key_masker) = masker.create_redis_masker(name) else { return };
+            template = key_masker.describe_key();
+            for (field, content) in contents {
+                // The snapshot has masked this content within the same limits.
+                let _ = key_masker.mask_content(field, content);
+            }
+        });
+        let format_path = |selector: &String| match selector.as_str() {
+            "" => format!("{template}.value"),
+            _ => format!("{template}.value.{selector}"),
+        };
+        selectors.iter().map(format_path).collect()
+    }
+
     fn collect_cleared_selectors(&mut self, mask: impl FnOnce(&mut Self)) -> BTreeSet<String> {
         self.log.cleared_paths = Some(BTreeSet::new());
         mask(self);
@@ -66,6 +93,10 @@ impl Masker {
             .map(|path| format_selector(path.split(KEY_SEPARATOR).skip(1).map(scrub_key)))
             .collect()
     }
+}
+
+fn may_contain_false(text: &str) -> bool {
+    text == "0" || text.to_ascii_lowercase().contains("false")
 }
 
 /// Returns the stored `exchange` of `call` in its wire format. A message that was redacted whole stays.

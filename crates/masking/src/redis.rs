@@ -76,8 +76,9 @@ impl Masker {
         };
         let is_counter = is_secret_name(value_name)
             && split_name_words(value_name).any(|word| is_listed(COUNTER_WORDS, word));
+        let log = self.log.cleared_paths.is_some().then_some(&mut self.log);
         Ok(RedisKeyMasker {
-            walker: Walker::new(&self.tokenizer, policy, None).with_caches(&mut self.caches),
+            walker: Walker::new(&self.tokenizer, policy, log).with_caches(&mut self.caches),
             root,
             value: enter_value(value_name),
             counter: is_counter.then(|| enter_value(&format!("{value_name}:count"))),

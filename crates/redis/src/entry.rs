@@ -52,6 +52,24 @@ pub struct Stream {
 }
 
 impl Value {
+    /// Returns each string, element, member or field value, with the name of its field if it has one.
+    pub fn list_contents<'a>(&'a self) -> Vec<(Option<&'a [u8]>, &'a [u8])> {
+        let from_element = |content: &'a Bytes| (None, &content[..]);
+        let from_field =
+            |(field, content): (&'a Bytes, &'a Bytes)| (Some(&field[..]), &content[..]);
+        match self {
+            Self::String(content) => vec![from_element(content)],
+            Self::Hash(fields) => fields.iter().map(from_field).collect(),
+            Self::List(elements) => elements.iter().map(from_element).collect(),
+            Self::Set(members) => members.iter().map(from_element).collect(),
+            Self::SortedSet(scores) => scores.keys().map(from_element).collect(),
+            Self::Stream(stream) => {
+                let fields = stream.entries.iter().flat_map(|(_, fields)| fields);
+                fields.map(|(field, content)| from_field((field, content))).collect()
+            }
+        }
+    }
+
     /// Returns the number of fields, elements or members. A string and an empty stream count as one.
     pub fn count_elements(&self) -> usize {
         match self {

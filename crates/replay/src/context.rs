@@ -1,6 +1,7 @@
 //! What all tasks of one partition share. It lives on the partition's thread.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -17,6 +18,7 @@ use shadowtee_masking::{DeclaredHosts, Direction, Masker, Policy, hide_environme
 use shadowtee_verdict::{RunSummary, Side, UncomparedKind};
 use tokio::sync::Notify;
 
+use crate::cleared_booleans::ClearedBooleans;
 use crate::credentials::{ReplayTime, TokenSigner};
 use crate::intake::RecordedRequest;
 use crate::recordings::UncorrelatedRecordings;
@@ -52,6 +54,7 @@ pub(crate) struct RunContext {
     pub summary: Rc<RefCell<RunSummary>>,
     /// Empty except in an experiment.
     pub input_changes: RefCell<InputChanges>,
+    pub cleared_booleans: RefCell<ClearedBooleans>,
     decoder: RefCell<PayloadDecoder>,
     /// A clone of `masker` that lists cleared booleans.
     boolean_masker: RefCell<Masker>,
@@ -111,6 +114,7 @@ impl RunContext {
             replay_position: Cell::new(run.start),
             summary: Rc::default(),
             input_changes: RefCell::default(),
+            cleared_booleans: RefCell::default(),
             failure: RefCell::default(),
             failure_signal: Notify::new(),
             run,
@@ -217,6 +221,19 @@ impl RunContext {
     /// Counts the cleared booleans of `row`, which the control wrote, as uncompared.
     pub fn count_cleared_columns(&self, row: &RowChange) {
         self.count_cleared_booleans(self.boolean_masker.borrow_mut().list_cleared_columns(row));
+    }
+
+    /// Counts as uncompared each cleared boolean of the snapshot that the control may have copied to a
+    /// store write or a stubbed call. `list_false_fields` lists the false fields of that effect of `side`.
+    pub fn count_cleared_sources(
+        &self,
+        side: Side,
+        list_false_fields: impl FnOnce() -> BTreeSet<String>,
+    ) {
+        let booleans = self.cleared_booleans.borrow();
+        if side == Side::Control && !booleans.is_empty() {
+            self.count_cleared_booleans(booleans.list_sources(&list_false_fields()));
+        }
     }
 
     fn count_cleared_booleans(&self, names: Vec<String>) {

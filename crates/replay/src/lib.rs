@@ -17,6 +17,7 @@
 
 mod allocator;
 mod background;
+mod cleared_booleans;
 mod concurrent;
 mod content_coding;
 mod context;

@@ -116,7 +116,7 @@ pub fn get_idempotency_key(request: &Request) -> Option<&[u8]> {
         .filter(|key| !key.is_empty())
 }
 
-fn build_tree(request: &Request) -> Value<'_> {
+pub(crate) fn build_tree(request: &Request) -> Value<'_> {
     build_tree_with_body(request, decode_message_body(&request.headers, &request.body))
 }
 

@@ -45,3 +45,21 @@ fn lists_each_cleared_column_of_a_written_row() {
     let names = create_masker("table.items.keep = ['is_halved']").list_cleared_columns(&row);
     assert_eq!(names, ["items.details.vegan", "items.is_refrigerated"]);
 }
+
+#[test]
+fn lists_each_cleared_boolean_of_a_redis_key() {
+    let mut masker =
+        create_masker("redis.'item:{id}'.keep = ['value.is_halved']\nredis.'vegan:{id}' = {}");
+    let fields = [
+        ("is_boxed", "0"),
+        ("is_halved", "false"),
+        ("details", r#"{"vegan":false,"active":false}"#),
+    ];
+    let contents = fields.map(|(field, content)| (Some(field.as_bytes()), content.as_bytes()));
+    assert_eq!(
+        masker.list_cleared_contents(b"item:7", contents.into()),
+        ["item:{id}.value.details.vegan", "item:{id}.value.is_boxed"]
+    );
+    let paths = masker.list_cleared_contents(b"vegan:7", vec![(None, b"false")]);
+    assert_eq!(paths, ["vegan:{id}.value"]);
+}

@@ -121,6 +121,13 @@ impl Instance {
             let start = Stores::start(&launcher, &sandbox.sandbox, database_config, generation);
             stores = Box::pin(start).await?;
             config.migration_command.clear();
+            let egress = &context.run.spec.egress;
+            let has_uncaptured_target = !egress.kafka_clusters.is_empty()
+                || !egress.stubs.is_empty()
+                || !database_config.redis_stores.is_empty();
+            if (side, purpose) == (Side::Control, Purpose::Concurrent) && has_uncaptured_target {
+                Box::pin(stores.load_cleared_booleans(&launcher)).await?;
+            }
         }
         let service = Service::start(&sandbox.sandbox, &config, Vec::new()).await;
         let service = service.map_err(|error| launcher.to_startup_error(&error))?;
@@ -356,6 +363,7 @@ impl Instance {
             // Field names and the summary show the target.
             if let Effect::Write(write) = effect {
                 self.context.has_store_writes.set(true);
+                self.context.count_cleared_sources(self.side, || write.list_false_fields());
                 std::sync::Arc::make_mut(write).target = self.context.scrub_text(&write.target);
             }
         }

@@ -332,6 +332,7 @@ impl EffectRecorder {
     /// background job has such writes. Returns whether a request has it.
     pub(super) fn record_write(&self, mut write: StoreWrite) -> bool {
         self.context.has_store_writes.set(true);
+        self.context.count_cleared_sources(self.side, || write.list_false_fields());
         // Field names and the summary show the target.
         write.target = self.context.scrub_text(&write.target);
         let (state, byte_count) = (&mut *self.state.borrow_mut(), write.estimate_size());
@@ -407,7 +408,9 @@ impl EffectRecorder {
                     true => CallAnswer::Shared,
                     false => CallAnswer::StubbedWrite,
                 };
-                state.add_shared_call(context, ObservedCall { request, answer });
+                let call = ObservedCall { request, answer };
+                self.context.count_cleared_sources(self.side, || call.list_false_fields());
+                state.add_shared_call(context, call);
             }
             InterceptorEvent::Published { .. } => {}
         }

@@ -62,6 +62,20 @@ impl Stores {
         Ok(Self { copies: result.map_err(to_error)?, _images: vec![migrated_cell, base_cell] })
     }
 
+    /// Adds the cleared booleans of every store to the context of `launcher`.
+    pub(super) async fn load_cleared_booleans(
+        &self,
+        launcher: &Launcher<'_>,
+    ) -> Result<(), ReplayError> {
+        for store in self.iter() {
+            let paths = store.list_cleared_booleans(launcher.context.masker.clone()).await;
+            for path in paths.map_err(|error| launcher.to_startup_error(&error))? {
+                launcher.context.cleared_booleans.borrow_mut().add_path(path);
+            }
+        }
+        Ok(())
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &dyn Store> {
         self.copies.iter().map(|copy| &**copy)
     }

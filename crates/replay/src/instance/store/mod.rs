@@ -6,6 +6,7 @@ mod postgresql;
 pub(crate) mod redis;
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use async_trait::async_trait;
 use shadowtee_capture::Timestamp;
 use shadowtee_database::{ConnectionCount, MigrationEffect};
 use shadowtee_diff::Effect;
+use shadowtee_masking::Masker;
 use shadowtee_sandbox::Sandbox;
 
 pub use self::postgresql::PostgresqlImage;
@@ -126,6 +128,9 @@ pub trait Store: Any {
 
     /// Returns false while a client has begun a write and not committed it. It needs a baseline.
     async fn is_idle(&self) -> Result<bool, StoreError>;
+
+    /// Lists the paths of the stored booleans that `masker` clears although no rule redacts them.
+    async fn list_cleared_booleans(&self, masker: Masker) -> Result<BTreeSet<String>, StoreError>;
 
     /// Measures the copy's size, and returns the service's connections since the last call.
     async fn update_statistics(&self) -> Result<Vec<ConnectionCount>, StoreError>;

@@ -3,6 +3,7 @@
 mod database;
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use shadowtee_database::{
     StatementError,
 };
 use shadowtee_diff::RowPatch;
+use shadowtee_masking::{Masker, qualify_schema};
 use shadowtee_sandbox::Sandbox;
 use tokio::sync::Mutex;
 
@@ -279,6 +281,23 @@ impl Store for PostgresqlStore {
 
     async fn is_idle(&self) -> Result<bool, StoreError> {
         Ok(!self.databases[0].has_uncommitted_write().await?)
+    }
+
+    async fn list_cleared_booleans(
+        &self,
+        mut masker: Masker,
+    ) -> Result<BTreeSet<String>, StoreError> {
+        let (server, mut paths) = (self.get_server().lock().await, BTreeSet::new());
+        for database in server.list_databases() {
+            let add_paths = |mut row: RowChange| {
+                if let Some(name) = database.name {
+                    Arc::make_mut(&mut row.table).schema = qualify_schema(name, &row.table.schema);
+                }
+                paths.extend(masker.list_cleared_columns(&row));
+            };
+            database.visit_false_values(add_paths).await?;
+        }
+        Ok(paths)
     }
 
     async fn update_statistics(&self) -> Result<Vec<ConnectionCount>, StoreError> {

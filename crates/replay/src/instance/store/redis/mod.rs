@@ -18,7 +18,7 @@ use shadowtee_capture::Timestamp;
 use shadowtee_config::RedisConfig;
 use shadowtee_database::{ConnectionCount, MigrationEffect, Snapshot, run_blocking};
 use shadowtee_diff::{Effect, StoreWrite};
-use shadowtee_masking::Policy;
+use shadowtee_masking::{Masker, Policy};
 use shadowtee_redis::{
     Command, CommandStream, Key, RedisError, ShadowRedis, SnapshotFile, WriteOutcome, find_program,
 };
@@ -342,6 +342,25 @@ impl Store for RedisStore {
 
     async fn is_idle(&self) -> Result<bool, StoreError> {
         Ok(!self.add_name(self.server.has_open_transaction().await)?)
+    }
+
+    async fn list_cleared_booleans(
+        &self,
+        mut masker: Masker,
+    ) -> Result<BTreeSet<String>, StoreError> {
+        let contents = self.image.borrow().contents.clone();
+        let result = run_blocking(move || {
+            let mut paths = BTreeSet::new();
+            for listed in contents.list_entries() {
+                if let (key, Some(entry)) = listed? {
+                    paths.extend(
+                        masker.list_cleared_contents(&key.name, entry.value.list_contents()),
+                    );
+                }
+            }
+            Ok(paths)
+        });
+        self.add_name(result.await)
     }
 
     async fn update_statistics(&self) -> Result<Vec<ConnectionCount>, StoreError> {
