@@ -64,5 +64,6 @@ pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + '
     }
 }
 
-/// The comment of a snapshot's table that has a placeholder for one of production's constraints.
+/// The comment of a snapshot's placeholder for one of production's constraints. Earlier snapshots have
+/// it on the table.
 pub const UNENFORCED_CONSTRAINT_COMMENT: &str = "shadowtee: unenforced constraint";

@@ -304,6 +304,16 @@ async fn a_constraint_over_a_cleared_boolean_or_an_interval_does_not_fail_the_sn
         SELECT indexrelid::regclass::text FROM pg_index
         WHERE indisunique AND indrelid = 'prices'::regclass ORDER BY 1";
     assert_eq!(shadow.query(query).await, "2|f\n2|f\none_inactive\none_wholesale\nprices_pkey");
+    // A migration may replace a table's comment.
+    let comments = ["prices", "offers", "other_offers", "stock"]
+        .map(|table| format!("COMMENT ON TABLE {table} IS 'Catalog';"));
+    shadow.query(&comments.concat()).await;
+    let mut stream = shadow.database.get_first_database().open_change_stream().await.unwrap();
+    for table in ["prices", "offers", "old_stock"] {
+        shadow.query(&format!("INSERT INTO {table} VALUES (3)")).await;
+        let batch = stream.read_committed().await.unwrap();
+        assert!(batch.transactions[0].changes[0].table.has_unenforced_constraint, "{table}");
+    }
     let migration = r#"UPDATE prices SET product_id = 2; DROP INDEX "One ""price""";
         ALTER TABLE prices DROP CONSTRAINT is_short, DROP CONSTRAINT has_kind, DROP CONSTRAINT one_kind,
             DROP CONSTRAINT no_overlap, DROP CONSTRAINT unchecked"#;

@@ -14,7 +14,7 @@ use tokio_postgres::Client;
 
 use crate::error::Result;
 use crate::schema::UnenforcedConstraint;
-use crate::{SnapshotBuilder, Source};
+use crate::{SnapshotBuilder, Source, quote_identifier};
 
 /// A failed build is discarded, and the finished one is flushed once, so nothing is flushed here.
 const SETTINGS: [(&str, &str); 12] = [
@@ -126,7 +126,14 @@ impl Target {
                     constraint.table_name.quote(),
                     shadowtee_database::UNENFORCED_CONSTRAINT_COMMENT,
                 );
-                let script = format!("{statement}; COMMENT ON TABLE {table} IS '{comment}'");
+                let [schema, name] = [&constraint.table_name.schema, &constraint.name]
+                    .map(|name| quote_identifier(name));
+                // A migration may replace the table's own comment.
+                let placeholder = match constraint.constraint_statement {
+                    Some(_) => format!("CONSTRAINT {name} ON {table}"),
+                    None => format!("INDEX {schema}.{name}"),
+                };
+                let script = format!("{statement}; COMMENT ON {placeholder} IS '{comment}'");
                 let result = client.batch_execute(&script).await;
                 result
                     .describe_sql(format_args!("create a placeholder for {}", constraint.name))?;
