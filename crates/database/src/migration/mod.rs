@@ -148,6 +148,12 @@ impl DatabaseObserver {
                 MigrationEffect::DataChange { table, row_count }
             });
         }
+        // Logical decoding omits large objects. A snapshot has none, so the migration has created them all.
+        let row = self.client.query_one("SELECT count(*) FROM pg_largeobject_metadata", &[]).await;
+        let row_count = row.describe_sql("count the large objects")?.get::<_, i64>(0) as u64;
+        if row_count > 0 {
+            effects.push(MigrationEffect::DataChange { table: "pg_largeobject".into(), row_count });
+        }
         Ok(effects)
     }
 

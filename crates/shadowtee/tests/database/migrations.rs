@@ -106,9 +106,9 @@ fn format_effect(effect: &MigrationEffect) -> String {
     }
 }
 
-/// A superuser's migration that withdraws access or protection, and its effects.
+/// A superuser's migration that withdraws access or protection and creates a large object, and its effects.
 const RESTRICTION: (&str, &[&str]) = (
-    "SET search_path = public; ALTER TABLE refunds DISABLE TRIGGER ALL;
+    "SET search_path = public; ALTER TABLE refunds DISABLE TRIGGER ALL; SELECT lo_create(0);
      REVOKE USAGE ON SCHEMA billing FROM reader; REVOKE EXECUTE ON FUNCTION get_fee FROM PUBLIC;
      REVOKE SELECT (name) ON regions FROM reader; REVOKE DELETE ON rates FROM app;
      REVOKE TEMPORARY ON DATABASE shop FROM PUBLIC; REVOKE pg_read_all_data FROM reader;
@@ -123,6 +123,7 @@ const RESTRICTION: (&str, &[&str]) = (
         "! changed constraint refunds_price_fkey on table refunds",
         "! changed materialized view price_count",
         "! changed view region_names",
+        "! 1 rows of pg_largeobject",
     ],
 );
 
