@@ -32,4 +32,5 @@ mod run_fixture;
 mod samples;
 mod schemas;
 mod snapshots;
+mod standby_sources;
 mod store_runs;

@@ -23,7 +23,6 @@ use super::dump_relay::DumpRelay;
 use super::{Globals, SourceView, Target};
 use crate::error::{Result, SnapshotError};
 use crate::schema::UnenforcedConstraint;
-use crate::source::LockMonitor;
 
 /// The archive is standard input. Parallel jobs open it by name.
 const ARCHIVE_PATH: &str = "/proc/self/fd/0";
@@ -49,7 +48,7 @@ impl SchemaArchive {
         programs: &Programs,
         masker: &Masker,
     ) -> Result<Self> {
-        let monitor = LockMonitor::start(&view.source).await?;
+        let monitor = view.start_monitor().await?;
         let file = monitor.run_read(|client| dump_schema(client, view, programs, masker)).await?;
         drop(monitor);
         let row = view.source.connect().await?.query_one(SEARCH_PATH_STATEMENT, &[]).await;
@@ -208,7 +207,7 @@ async fn dump_schema(
     // Production's error comes first, since `pg_dump` only sees a closed connection.
     tokio::try_join!(
         biased;
-        relay.serve_queries(&client, &view.snapshot_name, masker),
+        relay.serve_queries(&client, view, masker),
         run_program("pg_dump", &mut command),
     )?;
     Ok(file)

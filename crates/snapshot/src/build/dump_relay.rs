@@ -16,14 +16,19 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-use super::format_begin_statement;
+use super::SourceView;
+use super::view::ReadStatements;
 use crate::error::Result;
 use crate::masking::LiteralMasker;
 
 /// The statements that are acknowledged without being executed.
 const SKIPPED_PREFIXES: [&str; 3] = ["BEGIN", "SET TRANSACTION ", "LOCK TABLE "];
+/// The statements that set a parameter of the session.
+const SETTING_PREFIXES: [&str; 3] = ["SET ", "SELECT set_config(", "SELECT pg_catalog.set_config("];
 const REPORTED_PARAMETERS_QUERY: &str = "SELECT name, current_setting(name) \
     FROM unnest('{server_version,client_encoding,standard_conforming_strings}'::text[]) AS name";
+/// The column of the empty result that precedes the result of the child's query.
+const DELIMITER_COLUMN: &str = "shadowtee_delimiter";
 const MAX_STARTUP_BYTES: u32 = 10_000;
 /// A silent connection of another process must not hold up the child.
 const MAX_HANDSHAKE_COUNT: usize = 16;
@@ -51,12 +56,12 @@ impl DumpRelay {
         Ok(Self { listener, secret })
     }
 
-    /// Answers the child's queries from the snapshot `snapshot_name`, until it disconnects. `masker`
+    /// Answers the child's queries from the snapshot of `view`, until it disconnects. `masker`
     /// replaces the credentials and email addresses in the answers.
     pub(super) async fn serve_queries(
         self,
         client: &Client,
-        snapshot_name: &str,
+        view: &SourceView,
         masker: &Masker,
     ) -> Result<()> {
         let mut socket = self.accept_child().await.describe_path("accept", "pg_dump".as_ref())?;
@@ -68,13 +73,23 @@ impl DumpRelay {
             write_message(&mut output, b'S', format!("{name}\0{value}\0").as_bytes());
         }
         let masker = &LiteralMasker::create(client, masker).await?;
-        let begin_statement = format_begin_statement(Some(snapshot_name));
+        let ReadStatements { mut begin, end } = view.format_read_statements();
         // The child's exit status says why it has disconnected.
         while let Ok(Some(query)) = read_next_query(&mut socket, &mut output).await {
             if !SKIPPED_PREFIXES.iter().any(|prefix| query.starts_with(prefix)) {
-                let result =
-                    client.simple_query(&format!("{begin_statement}; {query}\n; COMMIT")).await;
-                write_rows(&mut output, &result.describe_sql("dump production's schema")?, masker);
+                // One message, so that no other query of the session runs with the child's parameters.
+                let script =
+                    format!("{begin}; SELECT 1 AS {DELIMITER_COLUMN} LIMIT 0; {query}\n; {end}");
+                let messages =
+                    client.simple_query(&script).await.describe_sql("dump production's schema")?;
+                let results = messages.splitn(2, is_delimiter).last().unwrap_or_default();
+                write_rows(&mut output, results, masker);
+                // The rollback to a savepoint has reverted the parameter.
+                if !view.is_exported()
+                    && SETTING_PREFIXES.iter().any(|prefix| query.starts_with(prefix))
+                {
+                    begin.extend(["; ", &query]);
+                }
             }
             write_message(&mut output, b'C', b"OK\0");
         }
@@ -95,6 +110,11 @@ impl DumpRelay {
             }
         }
     }
+}
+
+fn is_delimiter(message: &SimpleQueryMessage) -> bool {
+    matches!(message, SimpleQueryMessage::RowDescription(columns)
+        if columns.iter().any(|column| column.name() == DELIMITER_COLUMN))
 }
 
 /// Sends `output` and `ReadyForQuery`. Returns `None` if the next message is no `Query`.

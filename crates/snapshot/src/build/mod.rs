@@ -8,6 +8,7 @@ mod named;
 mod rows;
 mod sequences;
 mod target;
+mod view;
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
@@ -29,6 +30,7 @@ use self::globals::Globals;
 pub(crate) use self::named::NamedStores;
 use self::sequences::Sequences;
 pub(crate) use self::target::Target;
+pub(crate) use self::view::SourceView;
 use crate::error::{Result, SnapshotError};
 use crate::follower::ClusterCopy;
 use crate::schema::{DatabaseSchema, Table, list_unenforced_constraints, read_major_version};
@@ -61,29 +63,11 @@ pub struct SnapshotBuilder {
     pub progress: Progress,
 }
 
-/// A session in production that holds a transaction snapshot open for other sessions.
-pub(crate) struct SourceView {
-    pub(crate) source: Source,
-    pub(crate) client: Client,
-    pub(crate) snapshot_name: String,
-}
-
 /// A running cluster that holds production's masked rows.
 pub(crate) struct LoadedCluster {
     pub(crate) target: Target,
     pub(crate) settings: BTreeMap<String, String>,
     pub(crate) timestamp: Timestamp,
-}
-
-impl SourceView {
-    /// Imports the snapshot `imported_name`, or exports a new one.
-    pub(crate) async fn open(source: &Source, imported_name: Option<&str>) -> Result<Self> {
-        let client = source.connect().await?;
-        begin_transaction(&client, imported_name).await?;
-        let row = client.query_one("SELECT pg_export_snapshot()", &[]).await;
-        let snapshot_name = row.describe_sql("export a snapshot of production")?.get(0);
-        Ok(Self { source: source.clone(), client, snapshot_name })
-    }
 }
 
 /// Returns a digest of everything in a snapshot of `tables` except its rows and sequence values.
@@ -103,16 +87,6 @@ pub(crate) async fn compute_definition_digest(
     row.describe_sql("read production's columns")?.get::<_, &str>(0).hash(&mut hasher);
     (globals.describe(), archive.list_definitions(programs).await?).hash(&mut hasher);
     Ok(hasher.finish())
-}
-
-fn format_begin_statement(snapshot_name: Option<&str>) -> String {
-    let import = snapshot_name.map(|name| format!("SET TRANSACTION SNAPSHOT '{name}'"));
-    format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {}", import.unwrap_or_default())
-}
-
-async fn begin_transaction(client: &Client, snapshot_name: Option<&str>) -> Result<()> {
-    let query = format_begin_statement(snapshot_name);
-    Ok(client.batch_execute(&query).await.describe_sql("start a transaction in production")?)
 }
 
 impl SnapshotBuilder {

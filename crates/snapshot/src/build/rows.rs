@@ -13,7 +13,8 @@ use shadowtee_overlay::check_free_space;
 use tokio::task::JoinSet;
 use tokio_postgres::{Client, CopyInSink, CopyOutStream};
 
-use super::{SourceView, Target, begin_transaction};
+use super::view::ReadStatements;
+use super::{SourceView, Target};
 use crate::error::{Result, SnapshotError};
 use crate::masking::RowMasker;
 use crate::quote_identifier;
@@ -109,19 +110,21 @@ pub(super) async fn copy_chunks(
     target: &Target,
     chunks: Vec<Chunk>,
 ) -> Result<()> {
-    let stream_count = builder.config.snapshot.stream_count.min(chunks.len());
+    let max_stream_count =
+        if view.is_exported() { builder.config.snapshot.stream_count } else { 1 };
+    let stream_count = max_stream_count.min(chunks.len());
     let loader_count = match chunks.iter().all(Chunk::is_whole_table) {
         true => 1,
         false => (MAX_LOADER_COUNT / stream_count).clamp(1, LOADERS_PER_STREAM),
     };
     let queue = Arc::new(Mutex::new(chunks));
-    let monitor = Arc::new(LockMonitor::start(&view.source).await?);
+    let monitor = Arc::new(view.start_monitor().await?);
     let mut tasks = JoinSet::new();
     for _ in 0..stream_count {
         let stream = CopyStream {
             monitor: monitor.clone(),
             loaders: try_join_all((0..loader_count).map(|_| target.connect())).await?,
-            snapshot_name: view.snapshot_name.clone(),
+            statements: view.format_read_statements(),
             masker: builder.masker.clone(),
             progress: builder.progress.clone(),
         };
@@ -143,7 +146,7 @@ pub(super) async fn copy_chunks(
 struct CopyStream {
     monitor: Arc<LockMonitor>,
     loaders: Vec<Client>,
-    snapshot_name: String,
+    statements: ReadStatements,
     masker: Masker,
     progress: Progress,
 }
@@ -167,7 +170,7 @@ impl CopyStream {
                         SnapshotError::Table { table: chunk.table.name.to_string(), cause }
                     })?;
                     // The rows are loaded, so a failure here must not cause a retry.
-                    let _ = client.batch_execute("COMMIT").await;
+                    let _ = client.batch_execute(self.statements.end).await;
                     Ok(end_page)
                 }
             };
@@ -214,9 +217,7 @@ impl CopyStream {
     /// Starts a transaction in the snapshot. `TRUNCATE` and a rewrite ignore snapshots, so it checks
     /// that neither has happened since.
     async fn lock_table(&self, client: &Client, table: &Table) -> Result<(), String> {
-        begin_transaction(client, Some(&self.snapshot_name))
-            .await
-            .map_err(|error| error.to_string())?;
+        client.batch_execute(&self.statements.begin).await.map_err(describe_source_error)?;
         let name = table.name.quote();
         let statement = format!("LOCK TABLE ONLY {name} IN ACCESS SHARE MODE");
         client.batch_execute(&statement).await.map_err(describe_source_error)?;

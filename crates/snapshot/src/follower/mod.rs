@@ -364,7 +364,16 @@ impl Follower {
     fn read_definitions(&self) -> impl Future<Output = Result<Definitions>> + use<> {
         let (builder, source, programs) =
             (self.builder.clone(), self.source.clone(), self.target.programs.clone());
+        let followed_identity = self.state.wal_identity.clone();
         async move {
+            // After a switchover, the open stream can still come from the former primary. Production may
+            // have no WAL sender to spare for this connection, which must not prevent the schema check.
+            if let Some(followed_identity) = followed_identity
+                && let Ok(mut connection) = source.connect_for_replication().await
+                && connection.identify_system().await? != followed_identity
+            {
+                return Err(create_restore_error());
+            }
             Definitions::read(&builder, &SourceView::open(&source, None).await?, &programs).await
         }
     }

@@ -27,6 +27,8 @@ pub(crate) struct LockMonitor {
     /// Opens the sessions that are monitored.
     source: Source,
     idle_clients: Mutex<Vec<Arc<Client>>>,
+    /// If present, every read uses this session, and none is retried.
+    sole_client: Option<Arc<Client>>,
     /// The error that has ended the statement.
     failure: Arc<SetOnce<String>>,
     _stop_guard: DropGuard,
@@ -51,16 +53,33 @@ impl LockMonitor {
                 }
             }
         }));
-        Ok(Self { source, idle_clients: Mutex::default(), failure, _stop_guard: stop.drop_guard() })
+        Ok(Self {
+            source,
+            idle_clients: Mutex::default(),
+            sole_client: None,
+            failure,
+            _stop_guard: stop.drop_guard(),
+        })
     }
 
-    /// Runs `read` in a monitored session, which it must leave outside a transaction. If it fails and
-    /// the session has ended, it is run again in another one.
+    /// Monitors `client`, and runs every read in that session.
+    pub(crate) async fn restrict_to_session(self, client: Arc<Client>) -> Result<Self> {
+        let reader_name = self.source.config.get_application_name().unwrap_or_default();
+        let result = client.batch_execute(&format!("SET application_name = '{reader_name}'")).await;
+        result.describe_sql("monitor production's locks")?;
+        Ok(Self { sole_client: Some(client), ..self })
+    }
+
+    /// Runs `read` in a monitored session, whose transaction state it must restore. If it fails and
+    /// the session has ended, it is run again in another one, unless there is a `sole_client`.
     pub(crate) async fn run_read<T, F>(&self, mut read: impl FnMut(Arc<Client>) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
         let retry = async {
+            if let Some(client) = &self.sole_client {
+                return read(client.clone()).await;
+            }
             let mut first_conflict_at = None;
             loop {
                 let idle_client = self.idle_clients.lock().pop();

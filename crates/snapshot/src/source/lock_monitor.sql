@@ -17,10 +17,16 @@ BEGIN
         idle_poll_count := CASE WHEN reader_ids = '{}' THEN idle_poll_count + 1 ELSE 0 END;
         CONTINUE WHEN reader_ids = '{}';
         FOR reader_id IN
-            SELECT DISTINCT blocker_id
-            FROM pg_locks request CROSS JOIN unnest(pg_blocking_pids(request.pid)) AS blocker_id
-            WHERE request.locktype = 'relation' AND NOT request.granted
-              AND blocker_id = ANY (reader_ids)
+            WITH locks AS (SELECT * FROM pg_locks WHERE locktype = 'relation')
+            SELECT blocker_id
+            FROM locks request CROSS JOIN unnest(pg_blocking_pids(request.pid)) AS blocker_id
+            WHERE NOT request.granted AND blocker_id = ANY (reader_ids)
+            UNION
+            -- pg_blocking_pids is empty for a standby's startup process, which requests only this mode.
+            SELECT holder.pid
+            FROM locks request JOIN locks holder USING (database, relation)
+            WHERE NOT request.granted AND request.mode = 'AccessExclusiveLock'
+              AND holder.granted AND holder.pid = ANY (reader_ids)
         LOOP
             PERFORM pg_terminate_backend(reader_id);
         END LOOP;
