@@ -12,5 +12,5 @@
   discloses them. Random booleans in the snapshot, with which the control leaves production's path for half of the rows.
 - **Cost:** A correct candidate fails the gate too until each such field is decided, even one that is never true. A worker masks
   each capture once more; its CPU time was not measured. A column that only selects a branch, and is never written or returned, is M6.
-- **Still open:** Writes to Kafka and Redis, and calls to stubs, are not walked (TOKEN-7). No fix was attempted.
+- **Not covered:** Writes to Kafka and Redis, and calls to stubs. See TOKEN-7.
 - **Test:** `tests/cases/masking/cleared_boolean_regression_matches.py`, and `cleared_booleans.rs` in `crates/masking/tests`

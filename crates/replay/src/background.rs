@@ -113,6 +113,18 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "the job explains the request's write")]
+    fn a_no_op_of_a_job_does_not_explain_a_no_op_on_another_key() {
+        let [job_effect, request_effect] = ["lease:1", "lease:2"].map(|key| {
+            let key = Some(key.into());
+            Effect::Write(StoreWrite { key, is_no_op: true, ..StoreWrite::from_crash() }.into())
+        });
+        let mut jobs = BackgroundJobs::default();
+        jobs.add_effect(&job_effect);
+        assert!(!jobs.has_effect(&request_effect), "the job explains the request's write");
+    }
+
+    #[test]
     fn a_no_op_of_a_job_explains_only_no_ops_of_its_kind() {
         let effects =
             [("ttl_ms", true), ("type", true), ("ttl_ms", false)].map(|(name, is_no_op)| {
