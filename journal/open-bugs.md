@@ -24,8 +24,10 @@ An empty cell means that no test shows what is open.
 |---|---|---|
 | RELAY-7 | The Kafka sink knows neither production's topics nor their partitions, so a client can drop a message before it is compared. | `stores/kafka_unlisted_topic_matches.py` |
 | RELAY-2, in part | A pop, `LMOVE`, `RENAME` or `HEXPIRE` of a key that the Redis copy lacks is no write. Idle workers poll with the first two. | `a_pop_from_a_missing_key_is_a_write` |
-| GROUP-2 = TOKEN-7, in part | `collect_effects` (`replay/src/instance/mod.rs`) looks for cleared booleans only in rows, so one that reaches only Kafka, Redis or a stub passes the gate. | `stores/kafka_cleared_boolean_matches.py` |
-| TOKEN-10, in part | By the code, a Redis job that finds nothing hides a request's write of the same kind and key template that also finds nothing. |  |
+| GROUP-2 = TOKEN-7, in part | A cleared boolean that reaches only Kafka, Redis or a stub is found by its name. It passes the gate under another name or none, as in Avro. | `a_cleared_boolean_is_found_in_a_message_under_another_name` |
+| SOURCE-4 | A generation that is copied from a standby has the current time, however far the standby lags. | `source/stale_standby_gives_current_generation.py` |
+| SOURCE-7 | A cascaded standby's keepalives are taken for the primary's, so the commits of a replication outage are logged too late. | `source/cascaded_standby_advances_watermark.py` |
+| TOKEN-10, in part | A Redis job that finds nothing hides a request's write of the same kind and key template that also finds nothing. | `a_no_op_of_a_job_does_not_explain_a_no_op_on_another_key` |
 | M6 | A tokenized input cannot select its real branch, so a regression there matches. The input is only listed under Untested. | `reports/masked_order_and_prefix.py` |
 | WIRE-3 = AUDIT-12, in part | Only a route's slowest calls are delayed, by three quarters of their latency. A timeout above that matches, as does any for a call below 250 ms, without context or after the response. A body's pauses are not recorded. A removed timeout (RELAY-6) matches without a control or after the response. | `connectors/short_timeout_of_call_without_context_matches.py` |
 | M5 | Only a route's first 256 matches, one more each second and 1% are executed again, and earlier matches are not revised. | `verdicts/unsampled_regression_matches.py` |
@@ -53,7 +55,7 @@ An empty cell means that no test shows what is open.
 | TIMER-6 | A removed timeout matches if the provider stalls after its head. A client that leaves the body unread stays connected too. | `connectors/removed_body_timeout_matches.py` |
 | RESTORE-8, in part | A run does not know `context_free_routes`, so a withdrawn route's old recording answers an extra call, unless production's request called that endpoint too. | `core/withdrawn_context_free_route_hides_new_call.py` |
 | EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too, or the run has none. | `connectors/late_stream_message_matches_without_control.py` |
-| M12, in part | A request that writes a large object is `unverified_rows`, and a migration's writes to one are not listed. | `database/large_object_content_is_not_compared.py`, `database/migration_of_large_object_is_not_listed.py` |
+| M12, in part | A request that writes a large object is `unverified_rows`. | `database/large_object_content_is_not_compared.py` |
 
 ## Sensitive values
 
@@ -80,6 +82,7 @@ An empty cell means that no test shows what is open.
 | E2 | A `POST` that crosses the upstream's close gets 502, because nothing proves that it was not processed. | `a_post_that_the_upstream_closes_unread_is_answered` |
 | CONNECT-14, in part | h2 resets a client's stream whose query has a raw `"`, `<` or `>`, and has no option for that. | `connectors/http2_rejects_raw_query.py` |
 | E5, in part | Unannounced trailers after an HTTP/2 body with a length reach HTTP/1.1 only in a response to a client that sent `TE: trailers`. | `unannounced_trailers_reach_any_http1_client` |
+| SOURCE-5 | After `source_url` names another server, the former one keeps the slot. Its credentials are not stored. | `source/changed_source_leaves_slot.py` |
 | E1 | The recorder's hop adds 2.2 to 2.8 ms to p99 with 1 MB bodies, about as much as a hop through Envoy or nginx. |  |
 | E3 | In the promise check on one machine, user requests have taken over 1 s. Overload is inferred. |  |
 | E4 | Single rounds with the Envoy module added over 1 ms. The cause is unknown. |  |
