@@ -200,7 +200,7 @@ Testers (models) saw these once or read them from the code. None has a script, a
 
 **Sensitive values**
 
-- A TOML error prints its whole line, which can have a password. A postcode as a JSON key is stored.
+- A postcode as a JSON key is stored.
 
 **Wrong counts, and missing verdicts**
 

@@ -1,5 +1,6 @@
-//! TOML parsing with errors that name the file, the key and the value.
+//! TOML parsing with errors that name the file, the key and the position, but quote no secret.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
@@ -20,7 +21,7 @@ pub enum ConfigError {
     Parse {
         /// The file.
         path: PathBuf,
-        /// The key, the offending line and the cause.
+        /// The position, the key and the cause.
         message: String,
     },
     /// A value has the right type but is not allowed.
@@ -31,6 +32,24 @@ pub enum ConfigError {
         /// The key, the value and the requirement.
         source: InvalidValue,
     },
+}
+
+impl ConfigError {
+    /// Describes a TOML error at the bytes `span` of `text`. The parser's own `Display` prints the
+    /// source line, which can have a password.
+    pub fn from_toml_error(
+        path: &Path,
+        text: &str,
+        span: Option<Range<usize>>,
+        cause: &str,
+    ) -> Self {
+        let position = span.and_then(|span| text.get(..span.start)).map(|prefix| {
+            let line_number = prefix.matches('\n').count() + 1;
+            let column_number = prefix.chars().rev().take_while(|&it| it != '\n').count() + 1;
+            format!("line {line_number}, column {column_number}: ")
+        });
+        Self::Parse { path: path.into(), message: position.unwrap_or_default() + cause }
+    }
 }
 
 /// A value that violates a requirement.
@@ -55,17 +74,96 @@ impl InvalidValue {
         }
         Err(Self {
             key: key.to_string(),
-            value: format!("{value:?}"),
+            value: redact_url_credentials(format!("{value:?}")),
             requirement: requirement.to_string(),
         })
     }
 }
 
+/// Replaces the user information and the query of a URL in `value`, which is `Debug` output.
+pub fn redact_url_credentials(mut value: String) -> String {
+    let Some(start) = value.find("://").map(|index| index + "://".len()) else { return value };
+    let end = value.rfind('"').filter(|&index| index >= start).unwrap_or(value.len());
+    let (user_length, query_index) = (value[start..end].rfind('@'), value[start..end].find('?'));
+    // A password with an unescaped `?` cannot be told from a query with an unescaped `@`.
+    if query_index.is_some() && query_index < user_length {
+        value.replace_range(start..end, "***");
+        return value;
+    }
+    if let Some(index) = query_index {
+        value.replace_range(start + index..end, "?***");
+    }
+    if let Some(length) = user_length {
+        value.replace_range(start..start + length, "***");
+    }
+    value
+}
+
+/// Removes the value from serde's `invalid type: string "VALUE", expected a map` and `invalid value`.
+fn remove_unexpected_value(message: &str) -> String {
+    let is_quoting = ["invalid type: ", "invalid value: "].iter().any(|it| message.starts_with(it));
+    match message.rsplit_once(", expected ").filter(|_| is_quoting) {
+        Some((unexpected, expected)) => {
+            let description = unexpected.split(['"', '`']).next().unwrap_or_default().trim_end();
+            format!("{description}, expected {expected}")
+        }
+        None => message.into(),
+    }
+}
+
 /// Parses `text`, which was read from `path`.
 pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, ConfigError> {
-    let to_error = |message| ConfigError::Parse { path: path.into(), message };
-    let deserializer =
-        toml::Deserializer::parse(text).map_err(|error| to_error(error.to_string()))?;
-    serde_path_to_error::deserialize(deserializer)
-        .map_err(|error| to_error(format!("key `{}`: {}", error.path(), error.inner())))
+    let deserializer = toml::Deserializer::parse(text)
+        .map_err(|error| ConfigError::from_toml_error(path, text, error.span(), error.message()))?;
+    serde_path_to_error::deserialize(deserializer).map_err(|error| {
+        let message = remove_unexpected_value(error.inner().message());
+        let cause = format!("key `{}`: {message}", error.path());
+        ConfigError::from_toml_error(path, text, error.inner().span(), &cause)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn a_parse_error_has_its_position_and_key_but_no_value() {
+        for (text, expected) in [
+            (
+                "[database]\nsource_ur = 'postgres://app:90417@db/shop'",
+                "line 2, column 1: key `database.source_ur`: unknown field `source_ur`",
+            ),
+            ("# é\ndatabase.source_url = \"é90417\\q\"", "line 2, column 31: missing escaped"),
+            ("database.source_url = '90417", "line 1, column 29: "),
+            ("database.source_url = ''\ndatabase.source_url = '90417'", "line 2, column 10: "),
+            (
+                "service.a.environment.PIN = 90417",
+                ".PIN`: invalid type: integer, expected a string",
+            ),
+            (
+                "service.a.environment = 'A=, expected 90417'",
+                "invalid type: string, expected a map",
+            ),
+            ("service.a.command = 'app --pin 90417'", "invalid type: string, expected a sequence"),
+        ] {
+            let message = parse_toml::<Config>(Path::new("a.toml"), text).unwrap_err().to_string();
+            assert!(!message.contains("90417") && message.contains(expected), "{message}");
+        }
+    }
+
+    #[test]
+    fn an_invalid_value_has_no_credentials_of_a_url() {
+        for (value, expected) in [
+            ("postgres://app:p@ss@db:5432/shop", "postgres://***@db:5432/shop"),
+            ("postgres://app@db/shop?password=secret", "postgres://***@db/shop?***"),
+            ("postgres://db/shop?password=p@ss", "postgres://***"),
+            ("redis://:wh?t@cache", "redis://***"),
+            ("https://pay.test/v1", "https://pay.test/v1"),
+            ("body.@type", "body.@type"),
+        ] {
+            let error = InvalidValue::check(false, "key", value, "it is invalid").unwrap_err();
+            assert_eq!(error.value, format!("{expected:?}"));
+        }
+    }
 }

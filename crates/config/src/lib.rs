@@ -31,7 +31,7 @@ pub use crate::compare::*;
 pub use crate::database::*;
 pub use crate::egress::*;
 pub use crate::endpoint::*;
-pub use crate::file::{ConfigError, InvalidValue, parse_toml};
+pub use crate::file::{ConfigError, InvalidValue, parse_toml, redact_url_credentials};
 pub use crate::kafka::*;
 pub use crate::log::*;
 pub use crate::object_store::*;

@@ -11,7 +11,7 @@ use shadowtee_capture::Failure;
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     /// The upstream is not a base URL.
-    #[error("upstream {0:?} is not a URL of the form http[s]://HOST[:PORT][/PREFIX]")]
+    #[error("upstream {} is not a URL of the form http[s]://HOST[:PORT][/PREFIX]", shadowtee_config::redact_url_credentials(format!("{:?}", .0)))]
     InvalidUpstream(String),
     /// A forward proxy would relay to any host for anybody on the network.
     #[error(

@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use shadowtee_audit::{
     DatabaseSample, Sample, check_policy, complete_config, list_variables, suggest_policy,
 };
-use shadowtee_config::Config;
+use shadowtee_config::{Config, ConfigError};
 use shadowtee_logging::{print_diagnostic, print_status};
 use shadowtee_masking::{Direction, Policy};
 use tempfile::NamedTempFile;
@@ -120,8 +120,11 @@ pub fn get_proposal_path(path: &Path) -> PathBuf {
 }
 
 pub fn read_document(path: &Path) -> anyhow::Result<toml_edit::DocumentMut> {
-    let parse = || anyhow::Ok(std::fs::read_to_string(path)?.parse()?);
-    parse().with_context(|| format!("cannot read {}", path.display()))
+    let text =
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    text.parse().map_err(|error: toml_edit::TomlError| {
+        ConfigError::from_toml_error(path, &text, error.span(), error.message()).into()
+    })
 }
 
 /// Writes the proposed version of the file at `path`, with that file's mode: it can hold a password.

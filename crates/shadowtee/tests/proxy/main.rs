@@ -72,8 +72,9 @@ fn both_roles_read_their_section_and_copy_to_their_agent() {
         assert_eq!((reader.name(), reader.is_outbound_only()), ("edge", role == "recorder"));
         assert_eq!(wait_for_capture(&mut reader).exchange.request.body, "ping");
 
-        std::fs::write(&path, config.replace("http://", "ftp://")).unwrap();
+        std::fs::write(&path, config.replace("http://", "ftp://app:hunter2@")).unwrap();
         let output = run_expecting(2, &mut build_command(&arguments));
+        assert_contains(&output, "upstream \"ftp://***@127.");
         assert_contains(&output, &format!("shadowtee.toml: key `{role}.edge.upstream`"));
     }
 }
