@@ -65,6 +65,7 @@ An empty cell means that no test shows what is open.
 | UPKEEP-8, in part | The controller's log is purged only by size, so it keeps the `environment` values that earlier builds stored in clear. | `operations/erasure_leaves_environment_and_service_logs.py` |
 | UPKEEP-6, in part | A generation that a restored controller lacks stays on disk until its captures expire. It has no ID for `snapshot remove`. | `operations/unlisted_generation_cannot_be_removed.py` |
 | S1, in part | Without `known_keys`, a key is stored if it is an English word, has 3 letters, or contains a common word. | `a_key_that_is_a_name_and_an_english_word_is_tokenized_without_known_keys` |
+| SECRET-2, in part | A postcode such as `90210` is stored as a key, unless its object is named after postcodes. It looks like an ID. | `a_numeric_postcode_is_tokenized_as_a_key_of_any_object` |
 | S2, in part | A cleared boolean that JSON or a form has only when true, or an undeclared one of Protocol Buffers, shows its value by its presence. | `a_boolean_that_json_omits_if_false_is_stored_alike_for_both_values` |
 | S3, in part | The detectors do not find names, addresses or bare numbers in a kept field. Tokenizing them would undo `keep`. | `a_name_in_a_kept_field_is_tokenized` |
 | S4, in part | Names, numbers and passwords in the schema are copied. Tokens there would cause false mismatches and violate checks. | `a_literal_in_the_schema_is_masked` |
@@ -197,10 +198,6 @@ Testers (models) saw these once or read them from the code. None has a script, a
 - Once each, under load: `verdicts/random_sample_is_mismatch.py` had 2 false mismatches, and the gate failed in
   `reviews/added_cache_fails_gate_under_concurrency.py`, `core/other_sessions_cache_is_mismatch.py` and `stores/kafka_heartbeat_slows_replay.py`.
 - Once, at a load average of 151, production's own version failed the gate with uncompared rows after a sandbox process's pause.
-
-**Sensitive values**
-
-- A postcode as a JSON key is stored.
 
 **Wrong counts, and missing verdicts**
 

@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::names::is_plain_name;
 use crate::policy::format_selector;
+use crate::postcode::has_postcode_format;
 use crate::{Action, has_sensitive_value};
 
 /// Separates the keys of a field path.
@@ -176,6 +177,7 @@ pub fn scrub_key(key: &str) -> &str {
         && key.bytes().filter(u8::is_ascii_digit).count() <= 3
         && key.bytes().all(|byte| byte.is_ascii_graphic())
         && is_plain_name(key)
+        && !has_postcode_format(key)
         && !has_sensitive_value(key);
     if is_identifier { key } else { "*" }
 }

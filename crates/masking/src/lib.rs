@@ -23,6 +23,7 @@ mod masker;
 mod names;
 mod owners;
 mod policy;
+mod postcode;
 mod redis;
 mod safe_values;
 mod sensitivity;
@@ -51,6 +52,7 @@ pub use names::{
 pub use owners::{classify_route, classify_section, classify_table};
 pub use policy::version::ALGORITHM_VERSION;
 pub use policy::{Action, Direction, Policy, format_selector};
+pub use postcode::{has_postcode_format, is_keyed_by_postcodes, is_postcode_key};
 pub use redis::RedisKeyMasker;
 pub use safe_values::{fits_kind, has_precise_number, identifies_person, is_time};
 pub use sensitivity::{SafeKind, Sensitivity, classify_path, find_safe_kind, is_label};

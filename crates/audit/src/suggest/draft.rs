@@ -146,9 +146,9 @@ impl Draft {
 
     /// Records that an object has the key `raw_key`, which leads to `field`.
     pub fn add_key(&mut self, field: &Field, raw_key: &str) {
-        let Some((key, parents @ [_, ..])) = field.keys.split_last() else { return };
+        let Some((key, parents @ [.., parent_key])) = field.keys.split_last() else { return };
         let kind = match key.as_str() {
-            "*" if is_generated_key(raw_key) => MapKind::GeneratedKeys,
+            "*" if is_generated_key(parent_key, raw_key) => MapKind::GeneratedKeys,
             "*" => MapKind::DataKeys,
             _ => {
                 self.sections.entry(field.section.clone()).or_default().keys.insert(key.clone());

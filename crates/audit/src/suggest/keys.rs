@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use shadowtee_capture::Exchange;
 use shadowtee_masking::{
-    SampledFields, Sensitivity, classify_path, has_sensitive_value, is_common_name, is_plain_name,
-    is_uuid,
+    SampledFields, Sensitivity, classify_path, has_sensitive_value, is_common_name,
+    is_keyed_by_postcodes, is_plain_name, is_postcode_key, is_uuid,
 };
 
 /// A longer value is a sentence, whose words are not names.
@@ -130,8 +130,8 @@ pub struct KeyJudge<'a> {
 }
 
 impl KeyJudge<'_> {
-    /// Whether `key` is the name of a field, and so may be printed.
-    pub fn is_field_name(&self, key: &str) -> bool {
+    /// Whether `key`, in the object `parent_key`, is the name of a field, and so may be printed.
+    pub fn is_field_name(&self, parent_key: &str, key: &str) -> bool {
         // `ada1990` is a user, and `thumb_1024` is a field.
         let has_year = key.as_bytes().windows(5).any(|window| {
             window[0].is_ascii_alphabetic() && window[1..].iter().all(u8::is_ascii_digit)
@@ -140,6 +140,7 @@ impl KeyJudge<'_> {
             || (is_plain_name(key)
                 && key.contains(char::is_alphabetic)
                 && !has_year
+                && !is_postcode_key(key, is_keyed_by_postcodes(parent_key))
                 && !has_sensitive_value(key)
                 && !self.map_keys.contains(key)
                 && !self.personal_words.occur_in(key))
@@ -149,7 +150,7 @@ impl KeyJudge<'_> {
     pub fn hide_data_keys(&self, raw_keys: &[String]) -> Vec<String> {
         let hide = |(index, key): (usize, &String)| {
             let is_parameter = index == 1 && raw_keys[0] == "path";
-            if index == 0 || is_parameter || self.is_field_name(key) {
+            if index == 0 || is_parameter || self.is_field_name(&raw_keys[index - 1], key) {
                 key.clone()
             } else {
                 "*".into()
@@ -159,7 +160,11 @@ impl KeyJudge<'_> {
     }
 }
 
-/// Whether `key` is like a generated ID. Such IDs are kept, so a map's keys must be too.
-pub fn is_generated_key(key: &str) -> bool {
-    is_uuid(key) || (key.parse::<u32>().is_ok() && is_plain_name(key))
+/// Whether `key`, in the object `parent_key`, is like a generated ID. Such IDs are kept, so a map's
+/// keys must be too.
+pub fn is_generated_key(parent_key: &str, key: &str) -> bool {
+    is_uuid(key)
+        || (key.parse::<u32>().is_ok()
+            && is_plain_name(key)
+            && !is_postcode_key(key, is_keyed_by_postcodes(parent_key)))
 }

@@ -9,6 +9,7 @@ use crate::names::{
     NameClass, classify_name, has_only_state_words, inherit_name_class, is_common_name,
     is_keyed_by_people, is_plain_name, is_special_category, may_be_proper_name,
 };
+use crate::postcode::{is_keyed_by_postcodes, is_postcode_key};
 
 /// How a key is masked.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,6 +62,8 @@ struct KeyScope {
     has_map_name: bool,
     /// Whether it is also a JSON object. The keys of an array's elements name fields.
     is_map: bool,
+    /// Whether this field's name suggests a map whose keys are postcodes.
+    has_postcode_map_name: bool,
     /// Whether this field is a JSON object or has keys in brackets, so that its keys can be data.
     may_be_map: bool,
     /// Whether it is a claim, whose name a JWT's issuer chooses.
@@ -162,6 +165,7 @@ impl<'a> Cursor<'a> {
         let name_class = if is_named { NameClass::Ordinary } else { scope.name_class };
         scope.is_special_category |= is_special_category(name);
         (scope.has_map_name, scope.is_map) = (is_keyed_by_people(key), false);
+        scope.has_postcode_map_name = is_keyed_by_postcodes(key);
         scope.may_be_map = false;
         scope.has_numeric_flags = has_numeric_flags(name, scope.is_special_category);
         let decision = match name_class {
@@ -207,8 +211,13 @@ impl<'a> Cursor<'a> {
                     is_plain_name(key) && !may_be_person()
                 }
         };
+        let is_postcode = || {
+            self.get_version() >= Version::V6 && is_postcode_key(key, scope.has_postcode_map_name)
+        };
         if parents.iter().any(|state| state.tokenizes_keys)
-            || !(parents.iter().any(is_selected) || is_named(key) || is_field_name())
+            || !(parents.iter().any(is_selected)
+                || is_named(key)
+                || (is_field_name() && !is_postcode()))
         {
             KeyKind::Data
         } else if key.contains(['%', '&', '\\']) || has_sensitive_value(key) {
@@ -263,6 +272,7 @@ impl<'a> Cursor<'a> {
     #[inline(always)]
     pub fn enter_array(mut self) -> Self {
         self.last_step.scope.has_map_name = false;
+        self.last_step.scope.has_postcode_map_name = false;
         self
     }
 

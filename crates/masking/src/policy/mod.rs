@@ -208,9 +208,9 @@ impl Policy {
             && self.0.has_operation_routes == current.0.has_operation_routes
     }
 
-    /// Whether it was activated under this release's algorithm version, which no earlier worker replays.
-    pub fn has_current_version(&self) -> bool {
-        self.get_algorithm_version() == Version::CURRENT
+    /// Whether it was activated under an algorithm version that only workers that decrypt environments replay.
+    pub fn supports_encrypted_environments(&self) -> bool {
+        self.get_algorithm_version() >= Version::V5
     }
 
     pub(crate) fn get_algorithm_version(&self) -> Version {

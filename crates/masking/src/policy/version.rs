@@ -9,18 +9,22 @@ pub enum Version {
     /// A stored text without a marker. It is masked as under [`Self::V4`].
     V3 = 3,
     V4,
-    #[default]
     V5,
+    #[default]
+    V6,
 }
 
 /// The version under which this release activates a policy.
 pub const ALGORITHM_VERSION: u32 = Version::CURRENT as u32;
-const CURRENT_MARKER: &str = "\n# shadowtee algorithm version 5\n";
-const MARKERS: [(Version, &str); 2] =
-    [(Version::V4, "\n# shadowtee algorithm version 4\n"), (Version::CURRENT, CURRENT_MARKER)];
+const CURRENT_MARKER: &str = "\n# shadowtee algorithm version 6\n";
+const MARKERS: [(Version, &str); 3] = [
+    (Version::V4, "\n# shadowtee algorithm version 4\n"),
+    (Version::V5, "\n# shadowtee algorithm version 5\n"),
+    (Version::CURRENT, CURRENT_MARKER),
+];
 
 impl Version {
-    pub const CURRENT: Self = Self::V5;
+    pub const CURRENT: Self = Self::V6;
 }
 
 fn split_marker(text: &str) -> (&str, Version) {

@@ -60,3 +60,9 @@ fn a_printed_prefix_of_an_environment_value_is_hidden() {
 fn a_boolean_that_json_omits_if_false_is_stored_alike_for_both_values() {
     assert_eq!(mask_body("", JSON, r#"{"has_lupus":true}"#), mask_body("", JSON, "{}"), "S2");
 }
+
+#[test]
+#[should_panic(expected = "90210")]
+fn a_numeric_postcode_is_tokenized_as_a_key_of_any_object() {
+    assert_body("", JSON, r#"{"deliveries":{"«90210»":null}}"#);
+}

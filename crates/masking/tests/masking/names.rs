@@ -318,3 +318,33 @@ fn a_personal_flag_that_is_a_number_does_not_show_which_it_was() {
     assert_eq!(mask_body("", FORM, "smoker=1&smoker=0"), "smoker=0&smoker=0");
     assert_body("", JSON, r#"{"patient_id":«1»,"sprockets":«1»,"is_paid":«1»}"#);
 }
+
+#[test]
+fn a_key_that_is_a_postcode_is_tokenized() {
+    for policy in ["", "shared.known_keys = ['zip_codes', 'totalByPostalCode', 'postcode_map']"] {
+        for postcode in "SW1A1AA eh1-1bb M11AE K1A0B1 1012AB D02X285".split(' ') {
+            assert_body(policy, JSON, &format!(r#"{{"a":{{"«{postcode}»":null}}}}"#));
+            assert_body(policy, FORM, &format!("a[«{postcode}»]="));
+        }
+        for name in ["zip_codes", "totalByPostalCode", "postcode_map"] {
+            let members = r#"{"«90210»":{"10115":null},"«EH1»":null,"count":null}"#;
+            assert_body(policy, JSON, &format!(r#"{{"{name}":{members}}}"#));
+            assert_body(policy, FORM, &format!("{name}[«90210»]=&{name}[0]="));
+        }
+    }
+}
+
+#[test]
+fn a_key_that_only_resembles_a_postcode_is_kept() {
+    for key in
+        "p99ms 1080px sha256 x86_64 utf8 line1 e164 h264 ec2id s3url 640x480 90210".split(' ')
+    {
+        assert_body("", JSON, &format!(r#"{{"a":{{"{key}":null}}}}"#));
+    }
+    assert_body("", JSON, r#"{"zip":{"plus4":null},"postcodes":[{"line1":null}]}"#);
+    assert_body(
+        "shared.keep = ['body.by_zip.*.count']",
+        JSON,
+        r#"{"by_zip":{"90210":{"count":1}}}"#,
+    );
+}

@@ -40,3 +40,14 @@ fn a_policy_of_version_4_keeps_its_presets_and_its_fingerprint() {
     assert_eq!(Policy::get_readable_text(stored.text()), text);
     assert!(stored.is_earlier_version_of(&Policy::parse(text).unwrap()));
 }
+
+#[test]
+fn a_policy_of_version_5_keeps_postcode_keys_and_encrypted_environments() {
+    let stored = Policy::parse_stored("\n# shadowtee algorithm version 5\n").unwrap();
+    let body = br#"{"by_zip":{"90210":null,"EH11BB":null}}"#;
+    let exchange = build_exchange("POST /", &[("content-type", "application/json")], body);
+    let mut masker = Masker::new(&Key::from_bytes([7; 32]), &stored);
+    assert_eq!(masker.mask_exchange(Direction::Inbound, &exchange).unwrap().request.body, body[..]);
+    assert!(stored.supports_encrypted_environments());
+    assert!(stored.is_earlier_version_of(&Policy::parse("").unwrap()));
+}

@@ -171,7 +171,7 @@ pub async fn start_run(admin: &Admin, arguments: &StartArguments) -> anyhow::Res
 /// Encrypts the services' environments, unless the active policy is one that earlier workers replay.
 async fn encrypt_environments(admin: &Admin, spec: &mut RunSpec) -> anyhow::Result<()> {
     let Some(settings) = admin.controller.get_settings().await? else { return Ok(()) };
-    if !Policy::parse_stored(&settings.policy.text)?.has_current_version() {
+    if !Policy::parse_stored(&settings.policy.text)?.supports_encrypted_environments() {
         return Ok(());
     }
     for environment in spec.iter_environments_mut().filter(|it| !it.is_empty()) {

@@ -317,3 +317,19 @@ fn a_draft_names_no_customers_own_domain() {
     let policy = workspace.draft_policy("--outbound-har a.har");
     assert!(!policy.contains("fairweather"), "the draft has the customer's domain");
 }
+
+#[test]
+fn a_draft_neither_names_nor_keeps_a_key_that_is_a_postcode() {
+    let body = json!({
+        "areas": {"SW1A1AA": {"count": 1}},
+        "by_zip": {"90210": {"count": 1}},
+        "postcodes": {"EH1": {"count": 1}},
+    });
+    let workspace = Workspace::create();
+    workspace.write_har([build_entry("https://api.shop.test/totals", &body)]);
+    let policy = workspace.draft_policy("--outbound-har a.har");
+    assert!(!policy.contains("SW1A1AA") && !policy.contains("EH1"), "{policy}");
+    let has_key_rule =
+        |line: &str| line.contains(".by_zip\"") && line.contains("keys look like data");
+    assert!(policy.lines().any(has_key_rule), "{policy}");
+}
