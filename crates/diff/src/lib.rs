@@ -40,7 +40,8 @@ mod write;
 
 pub use body::{DecodeError, Format};
 pub use channel::{
-    RowPatch, RowPatches, UNACCEPTED_ENCODING, format_table_name, get_idempotency_key,
+    CALL_ENCODING, RowPatch, RowPatches, UNACCEPTED_ENCODING, format_table_name,
+    get_idempotency_key,
 };
 pub use comparator::{Comparator, RunTraits};
 pub use decision::Repetition;

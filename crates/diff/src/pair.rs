@@ -6,7 +6,6 @@ use std::cell::{LazyCell, OnceCell};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use foldhash::HashSet;
 use percent_encoding::percent_decode_str;
-use shadowtee_capture::UNEXPIRED_TIMEOUT_HEADER;
 use shadowtee_config::RuleAction;
 use shadowtee_masking::jwt::find_jwts;
 use shadowtee_masking::split_words;
@@ -15,7 +14,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::body::{Format, decode};
 use crate::channel::{
-    SHARED_CALL_SUFFIX, is_request_count, is_side_only_field, is_unaccepted_encoding,
+    SHARED_CALL_SUFFIX, is_call_marker, is_request_count, is_side_only_field,
+    is_unaccepted_encoding,
 };
 use crate::deviation::{ChangedTerm, Deviation};
 use crate::escape::Escaping;
@@ -321,8 +321,7 @@ impl<'a> Pair<'a> {
             false if is_side_only_field(field) => {
                 !is_with_production
                     && (*kind == DifferenceKind::Changed
-                        || *kind == DifferenceKind::Extra
-                            && field.ends_with(UNEXPIRED_TIMEOUT_HEADER))
+                        || *kind == DifferenceKind::Extra && is_call_marker(field))
             }
             false => true,
         }

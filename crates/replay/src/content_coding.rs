@@ -1,8 +1,8 @@
 //! Removes the content coding from what a sandboxed service sent, as masking does for production.
 
 use bytes::Bytes;
-use shadowtee_capture::Headers;
-use shadowtee_diff::UNACCEPTED_ENCODING;
+use shadowtee_capture::{Headers, Request};
+use shadowtee_diff::{CALL_ENCODING, UNACCEPTED_ENCODING};
 use shadowtee_masking::decode_content;
 
 const CONTENT_ENCODING: &str = "content-encoding";
@@ -23,6 +23,18 @@ pub(crate) fn decode_body(headers: &mut Headers, body: &mut Bytes) {
             *headers = headers.iter().filter(|field| field.0 != CONTENT_ENCODING).collect();
         }
         Err(_) => headers.push(UNDECODABLE_ENCODING, codings.as_bytes()),
+    }
+}
+
+/// Like [`decode_body`], for a call. Nothing shows which compression its provider accepts, so any is
+/// marked with a field.
+pub(crate) fn decode_call_body(request: &mut Request) {
+    let mut codings = list_items(&request.headers, CONTENT_ENCODING);
+    // An AWS SDK uses `aws-chunked` only for the services that accept it.
+    codings.retain(|coding| !matches!(&**coding, "" | "identity" | "aws-chunked"));
+    decode_body(&mut request.headers, &mut request.body);
+    if !codings.is_empty() && request.headers.get(UNDECODABLE_ENCODING).is_none() {
+        request.headers.push(CALL_ENCODING, codings.join(",").as_bytes());
     }
 }
 

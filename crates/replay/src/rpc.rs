@@ -7,7 +7,7 @@ use shadowtee_grpc::Call;
 use shadowtee_interceptor::{PendingCall, RefusalReason, Responder};
 use shadowtee_masking::Policy;
 
-use crate::content_coding::decode_body;
+use crate::content_coding::{decode_body, decode_call_body};
 use crate::slow_calls::AnswerDelay;
 
 /// Answers one outbound call in its own protocol.
@@ -31,7 +31,7 @@ impl CallResponder {
             Ok(Some(decoded)) => {
                 (request.headers, request.body) = (decoded.headers, decoded.body.json.into())
             }
-            Ok(None) => decode_body(&mut request.headers, &mut request.body),
+            Ok(None) => decode_call_body(&mut request),
             Err(error) => mark_undecodable(error, &mut request.headers),
         }
         Some((request, Self { responder, call, delay: None }))

@@ -15,13 +15,20 @@ const CREDENTIAL_SUFFIX: &str = ".(credential)";
 const REMAINING_PREFIX: &str = "x-ratelimit-remaining";
 /// The header by which the caller marks a side's response in a coding that the request does not accept.
 pub const UNACCEPTED_ENCODING: &str = "unaccepted-content-encoding";
+/// The header in which the caller gives the compression that it has removed from a side's call.
+pub const CALL_ENCODING: &str = "decoded-content-encoding";
 
 /// Whether no side can have production's value in `field`.
 pub(crate) fn is_side_only_field(field: &str) -> bool {
     field.ends_with(CREDENTIAL_SUFFIX)
         || is_request_count(field)
-        || field.ends_with(UNEXPIRED_TIMEOUT_HEADER)
+        || is_call_marker(field)
         || is_unaccepted_encoding(field)
+}
+
+/// Whether `field` is a header with which a side's call is marked, and which the candidate may lack.
+pub(crate) fn is_call_marker(field: &str) -> bool {
+    field.ends_with(UNEXPIRED_TIMEOUT_HEADER) || field.ends_with(CALL_ENCODING)
 }
 
 pub(crate) fn is_unaccepted_encoding(field: &str) -> bool {

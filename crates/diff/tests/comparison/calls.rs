@@ -273,3 +273,23 @@ fn a_placeholder_for_a_providers_secret_is_compared_only_between_the_sides() {
         }
     }
 }
+
+#[test]
+fn a_call_with_a_compression_that_the_control_does_not_use_is_a_mismatch() {
+    for (codings, expected) in [
+        ([None, None, Some("gzip")], "mismatch"),
+        ([None, Some("gzip"), Some("br")], "mismatch"),
+        ([None, Some("gzip"), Some("gzip")], "match"),
+        ([None, Some("gzip"), None], "match"),
+    ] {
+        let sides = codings.map(|coding| {
+            let side = respond_ok("{}").with_call("POST /a", "");
+            match coding {
+                Some(coding) => side.with_call_header(shadowtee_diff::CALL_ENCODING, coding),
+                None => side,
+            }
+        });
+        let description = Session::new().describe("POST /a", sides);
+        assert!(description.starts_with(expected), "{codings:?}: {description}");
+    }
+}

@@ -71,15 +71,6 @@ fn a_placeholder_for_a_secret_in_the_query_of_a_call_matches() {
 }
 
 #[test]
-#[should_panic(expected = "RELAY-9")]
-fn a_call_that_only_the_candidate_compresses_is_no_match() {
-    let sides = ["identity", "identity", "gzip"].map(|coding| {
-        respond_ok("{}").with_call("POST /a", "").with_call_header("content-encoding", coding)
-    });
-    assert_ne!(Session::new().describe("POST /a", sides), "match", "RELAY-9");
-}
-
-#[test]
 #[should_panic(expected = "REVIEW-12")]
 fn a_wrong_constant_between_parts_of_varying_length_is_found_without_sampling() {
     let mut session = Session::new();

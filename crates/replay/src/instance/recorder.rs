@@ -24,7 +24,7 @@ use shadowtee_verdict::{Side, UncomparedKind};
 
 use super::messages::{KafkaActivity, build_write};
 use super::{LANE_LOG_SUFFIX, Purpose};
-use crate::content_coding::decode_body;
+use crate::content_coding::decode_call_body;
 use crate::context::RunContext;
 use crate::recordings::{RecordingSearch, UncorrelatedRecordings};
 use crate::routes::list_targets;
@@ -403,7 +403,7 @@ impl EffectRecorder {
                 state.kafka_activity.connected_at = Some(Instant::now())
             }
             InterceptorEvent::Stubbed { mut request, context } => {
-                decode_body(&mut request.headers, &mut request.body);
+                decode_call_body(&mut request);
                 let answer = match is_safe_method(&request.method) {
                     true => CallAnswer::Shared,
                     false => CallAnswer::StubbedWrite,
