@@ -131,15 +131,11 @@ pub async fn check_masking(environment: &Environment) -> anyhow::Result<Check> {
         values.extend(find_longest_word(&customer.address));
         values.extend([customer.phone, customer.card_number]);
     }
-    // A token keeps its format, so one customer's token can be another's real phone by chance.
     let planted_count = values.len();
-    for token in mask_values(environment, &values).await?.lines() {
-        values.remove(token);
-    }
+    let tokens = mask_values(environment, &values).await?;
+    let values = remove_values_in_tokens(values, &tokens)?;
     let is_masked = values.len() * 100 >= planted_count * 99;
-    // A form encodes the plus sign of a phone.
-    let searched_values = values.iter().map(|value| value.trim_start_matches('+'));
-    let searcher = AhoCorasick::builder().ascii_case_insensitive(true).build(searched_values)?;
+    let searcher = build_searcher(&values)?;
     let decoded_log = environment.shadow.read_output(&["capture", "export"]).await?;
     let log_count = count_values(&searcher, decoded_log.as_bytes());
     let file_count = count_in_files(&searcher, &environment.shadow.directory.join("data"))?;
@@ -156,6 +152,27 @@ pub async fn check_masking(environment: &Environment) -> anyhow::Result<Check> {
             values.len()
         ),
     })
+}
+
+fn build_searcher(values: &BTreeSet<String>) -> anyhow::Result<AhoCorasick> {
+    // A form encodes the plus sign of a phone.
+    let searched_values = values.iter().map(|value| value.trim_start_matches('+'));
+    Ok(AhoCorasick::builder().ascii_case_insensitive(true).build(searched_values)?)
+}
+
+/// A token keeps its format, so by chance a phone's token can be another customer's real phone, and a
+/// card's token can contain one.
+fn remove_values_in_tokens(
+    values: BTreeSet<String>,
+    tokens: &str,
+) -> anyhow::Result<BTreeSet<String>> {
+    let searcher = build_searcher(&values)?;
+    let found_indexes = BTreeSet::from_iter(
+        searcher.find_overlapping_iter(tokens).map(|it| it.pattern().as_usize()),
+    );
+    let remaining =
+        values.into_iter().enumerate().filter(|(index, _)| !found_indexes.contains(index));
+    Ok(remaining.map(|(_, value)| value).collect())
 }
 
 async fn mask_values(
@@ -315,6 +332,13 @@ mod tests {
         assert_eq!(count_values(&searcher, b"15550001234 +155500012341 to=%2B15550001234"), 3);
         assert_eq!(count_values(&searcher, b"%2215550001234 0015550001234"), 2);
         assert_eq!(count_values(&searcher, b"1799465615550001234"), 0);
+    }
+
+    #[test]
+    fn masking_check_omits_a_phone_that_is_a_token_or_inside_one() {
+        let values = ["+15550000001", "+15550000002", "+15550004242"].map(String::from);
+        let actual = remove_values_in_tokens(values.into(), "+15550000001\n4917315550004242\n");
+        assert_eq!(Vec::from_iter(actual.unwrap()), ["+15550000002"]);
     }
 
     #[test]
