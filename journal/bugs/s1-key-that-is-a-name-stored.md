@@ -8,7 +8,8 @@
   of 364 (UK) and 94 of 1,809 (Germany); of the surnames, 24%, 29% and 4%. A body with a key `query` took another path, which a
   check of the test scripts' keys showed. A leading word for a person, as in `user_margaret`, does not count as common.
 - **Rejected:** Treating every section as if it had `known_keys` renames most fields of a hand-written policy. Requiring every
-  word to be in the dictionary tokenized 183 of 1,707 names in Stripe's Python types, mostly brands.
+  word to be in the dictionary tokenized 183 of 1,707 names in Stripe's Python types, mostly brands. By reasoning, tokenizing
+  the siblings of a tokenized key gives one key two spellings, so a request's key would no longer find that of a JSON column.
 - **Cost:** A policy without `known_keys` must name its fields in other languages. The binary grows by 450 kB.
 - **Still open:** Names that are English words or have 3 letters, and keys with another common word, as `margaret_total` has. Only
   `known_keys` or `tokenize_keys` hides those.
