@@ -87,3 +87,12 @@ fn a_wrong_constant_between_parts_of_varying_length_is_found_without_sampling() 
         assert!(index < 50 || description != "match", "REVIEW-12");
     }
 }
+
+#[test]
+#[should_panic(expected = "RELAY-9")]
+fn without_a_control_a_newly_compressed_call_is_no_match() {
+    let build_side = || respond_ok("{}").with_call("POST /a", "");
+    let candidate = build_side().with_call_header(shadowtee_diff::CALL_ENCODING, "gzip");
+    let sides = [build_side(), build_side(), candidate];
+    assert_ne!(Session::new().without_control().describe("POST /a", sides), "match", "RELAY-9");
+}
