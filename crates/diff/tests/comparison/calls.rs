@@ -293,3 +293,19 @@ fn a_call_with_a_compression_that_the_control_does_not_use_is_a_mismatch() {
         assert!(description.starts_with(expected), "{codings:?}: {description}");
     }
 }
+
+#[test]
+fn a_short_value_in_a_call_to_a_stub_counts_as_a_race_only_if_it_is_the_requests() {
+    use shadowtee_verdict::Side;
+    for (body, expected) in [(r#"{"id":117}"#, Some(Side::Candidate)), (r#"{"id":51170}"#, None)] {
+        let mut session = Session::new();
+        session.compare_request(build_request("POST /a", body), &|execution| {
+            if execution.role == Role::Production {
+                return respond_ok("{}");
+            }
+            let value = if execution.is_alone { 117 } else { execution.select(117, 118) };
+            respond_ok("{}").with_call("POST /stub/sms", &format!(r#"{{"value":{value}}}"#))
+        });
+        assert_eq!(session.unreproduced_side, expected, "{body}");
+    }
+}

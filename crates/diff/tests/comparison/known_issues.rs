@@ -96,3 +96,17 @@ fn without_a_control_a_newly_compressed_call_is_no_match() {
     let sides = [build_side(), build_side(), candidate];
     assert_ne!(Session::new().without_control().describe("POST /a", sides), "match", "RELAY-9");
 }
+
+#[test]
+#[should_panic(expected = "DELTA-2")]
+fn a_race_on_a_short_computed_value_in_a_call_to_a_stub_is_counted() {
+    let mut session = Session::new();
+    session.compare_request(build_request("POST /a", ""), &|execution| {
+        if execution.role == Role::Production {
+            return respond_ok("{}");
+        }
+        let total = if execution.is_alone { 117 } else { execution.select(117, 118) };
+        respond_ok("{}").with_call("POST /stub/sms", &format!(r#"{{"total":{total}}}"#))
+    });
+    assert!(session.unreproduced_side.is_some(), "DELTA-2");
+}

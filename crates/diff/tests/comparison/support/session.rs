@@ -44,6 +44,8 @@ pub struct Session {
     pub is_screened_match: bool,
     /// Whether that match relied on a value that only rounds can check.
     pub needs_verification: bool,
+    /// The side that the last reexecuted request counts against in the sign test.
+    pub unreproduced_side: Option<shadowtee_verdict::Side>,
     pub counters: Counters,
 }
 
@@ -74,6 +76,7 @@ impl Session {
             has_slow_rounds: false,
             seed: 0,
             screening_byte_count: 0,
+            unreproduced_side: None,
             is_screened_match: false,
             needs_verification: false,
             counters: Counters::default(),
@@ -277,8 +280,14 @@ impl Session {
         if self.is_screened_match && !self.is_verified {
             return self.comparator.conclude_screening(screening, None);
         }
-        self.repeat_rounds(&production, service, &identifiers, screening.list_candidate_fields())
-            .finish(&self.comparator, &mut self.state)
+        let reexecution = self.repeat_rounds(
+            &production,
+            service,
+            &identifiers,
+            screening.list_candidate_fields(),
+        );
+        self.unreproduced_side = reexecution.find_unreproduced_side(&self.comparator, &screening);
+        reexecution.finish(&self.comparator, &mut self.state)
     }
 
     /// Compares the request `METHOD target`.
