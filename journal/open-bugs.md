@@ -49,6 +49,7 @@ An empty cell means that no test shows what is open.
 | M10, in part | A choice that is fixed for only some requests can be missed, since a field is tested again only after 32 equal values in a row. Requests before a finding stay matches. | `a_choice_that_is_fixed_for_every_other_request_is_found` |
 | VALUE-2, in part | A code from too few values shows only after 22 repeats, or after 24 draws if it is padded with zeros. | `a_code_from_too_few_values_is_found_in_a_short_run` |
 | M13, in part | A run without a control compares no rows, accepts any cookie and any digest of a serial or the time, and finds no mismatch for `idle_timeout` after an untraced gap. | `verdicts/wrong_row_matches_without_control.py`, `without_a_control_a_wrong_row_is_no_match` |
+| DELTA-2, in part | A race in a call to a stub is not counted if its value has under 4 characters, and is not in the request or is beside a random value. It looks like a duration. | `a_race_on_a_short_computed_value_in_a_call_to_a_stub_is_counted` |
 | RELAY-9, in part | Without a control, the content coding of a call or response is not compared. A capture lacks production's. Nor is the compression of a gRPC or Connect call. | `without_a_control_a_newly_compressed_call_is_no_match` |
 | M14, in part | Without a control, nothing tells a revoked token from a forged one, so a removed revocation check matches. | `connectors/removed_revocation_check_matches_without_control.py` |
 | M15, VALUE-4, in part | Not compared: the signature in a call's `authorization` or a key that looks like one, the number of calls that a context-free recording answers, or a stub for a safe method, and calls to either without `baggage`, without a control, or with another number of path segments. A replica in `addresses` accepts writes. | `a_wrong_signature_of_a_call_is_no_match`, `connectors/stub_call_without_context_matches.py`, `a_replica_that_is_listed_in_addresses_refuses_writes` |
@@ -71,6 +72,7 @@ An empty cell means that no test shows what is open.
 | S4, in part | Names, numbers and passwords in the schema are copied. Tokens there would cause false mismatches and violate checks. | `a_literal_in_the_schema_is_masked` |
 | S6, in part | Not hidden: a secret in `command` or a mount, a printed fragment that is no item, parameter or URL password of a value, and a second link to the key file. | `a_printed_prefix_of_an_environment_value_is_hidden` |
 | MASK-4, in part | `setup` takes a customer's own domain, or one or two subdomains that are English words, for a provider's. | `a_draft_names_no_customers_own_domain` |
+| ROUTE-3, in part | A draft keeps a secret in a path that is a UUID or has up to 7 digits, and one that the service names like an ID. Both look like keys of records. | `a_draft_keeps_no_credential_that_is_a_uuid_in_a_path` |
 | S7 | Deterministic, format-preserving tokens of short values can be guessed. | `no_short_value_is_its_own_token` |
 | S8 | Certificates never expire and cannot be revoked singly. The chart's workers are `Unconfined` by default. | `a_certificate_expires` |
 | CONNECT-25, in part | With a `sample_ratio` between 0 and 1, the calls of a request without the session cookie precede the cookie that decides, so they are saved. | `a_request_that_creates_an_unsampled_session_has_no_calls_copied` |

@@ -55,16 +55,21 @@ fn is_instant(value: &str) -> bool {
         )
 }
 
+/// Returns the name by which the field at `keys` is joined, such as `order_id` for `orders.id`.
+pub fn get_identifier_name(keys: &[String]) -> Option<String> {
+    Some(match keys {
+        [.., owner, key] if key == "id" => {
+            format!("{}_id", owner.trim_end_matches('s').to_snake_case())
+        }
+        [.., key] => key.to_snake_case().trim_start_matches("x_").into(),
+        [] => return None,
+    })
+}
+
 impl<Field: Clone + Ord> JoinIndex<Field> {
     /// Records the name of `field`. `keys` ends with its own key, after its object's or table's.
     pub fn add_field(&mut self, field: &Field, keys: &[String]) {
-        let identifier = match keys {
-            [.., owner, key] if key == "id" => {
-                format!("{}_id", owner.trim_end_matches('s').to_snake_case())
-            }
-            [.., key] => key.to_snake_case().trim_start_matches("x_").into(),
-            [] => return,
-        };
+        let Some(identifier) = get_identifier_name(keys) else { return };
         let is_root = ["request_id", "response_id", "path_id", "query_id", "item_id", "data_id"]
             .contains(&identifier.as_str());
         if identifier.ends_with("_id") && !is_root {

@@ -6,6 +6,7 @@ use heck::ToSnakeCase;
 use shadowtee_masking::{Action, Sensitivity, classify_path, split_name_words};
 
 use super::classify::{IDENTIFIER, NEUTRAL, PERSONAL, REFERENCE, Suggestion, ValueSummary};
+use super::identifiers::NamedIdentifiers;
 use super::keys::is_generated_key;
 use super::signatures::Signatures;
 use crate::joins::{Evidence, JoinIndex};
@@ -68,6 +69,7 @@ pub struct Draft {
     /// The hosts of each provider preset whose routes were seen.
     pub preset_hosts: BTreeMap<&'static str, BTreeSet<String>>,
     pub signatures: Signatures,
+    pub identifiers: NamedIdentifiers,
     pub has_graphql: bool,
     pub known_hosts: BTreeSet<String>,
     /// The words of the paths and tables, in lower case and without a plural's `s`.

@@ -3,6 +3,7 @@
 mod classify;
 mod draft;
 mod hosts;
+mod identifiers;
 mod keys;
 mod links;
 mod passwords;
@@ -29,6 +30,7 @@ pub async fn suggest_policy(
 ) -> Result<String, AuditError> {
     let mut draft =
         Draft { signatures: signatures::detect_signatures(samples, variables), ..Draft::default() };
+    draft.identifiers = identifiers::NamedIdentifiers::collect(samples, database);
     let tables = database.iter().flat_map(|database| &database.tables);
     draft.add_nouns(tables.map(|sample| sample.table.name.name.as_str()));
     let personal_words = routes::collect_personal_words(samples);

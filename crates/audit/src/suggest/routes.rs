@@ -140,7 +140,8 @@ pub fn draft_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &
 fn declare_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &mut Draft) -> Policy {
     let (providers, mut sections) = (Provider::list_all(), BTreeMap::<_, bool>::new());
     let tenant_hosts = TenantHosts::collect(samples);
-    for (sample, inferred) in samples.iter().zip(infer_templates(samples, personal_words)) {
+    let templates = infer_templates(samples, personal_words, &draft.identifiers);
+    for (sample, inferred) in samples.iter().zip(templates) {
         let request = &sample.exchange.request;
         let host = match sample.direction {
             Direction::Outbound => tenant_hosts

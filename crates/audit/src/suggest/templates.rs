@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shadowtee_masking::is_common_name;
 
+use super::identifiers::NamedIdentifiers;
 use super::keys::PersonalWords;
 use crate::Sample;
 
@@ -28,8 +29,17 @@ fn is_common_segment(segment: &str) -> bool {
         || (is_common_name(segment) && segment.bytes().filter(u8::is_ascii_digit).count() <= 1)
 }
 
+/// Returns the singular of the last segment of `prefix`, as a parameter's name has it.
+fn get_noun(prefix: &str) -> String {
+    prefix.rsplit('/').next().unwrap_or_default().trim_end_matches('s').replace(['-', '.'], "_")
+}
+
 /// Returns each sample's template, deciding one segment index at a time.
-pub fn infer_templates(samples: &[Sample], personal_words: &PersonalWords) -> Vec<String> {
+pub fn infer_templates(
+    samples: &[Sample],
+    personal_words: &PersonalWords,
+    identifiers: &NamedIdentifiers,
+) -> Vec<String> {
     let paths: Vec<Vec<_>> = samples
         .iter()
         .map(|sample| sample.exchange.request.path().split('/').skip(1).collect())
@@ -38,7 +48,13 @@ pub fn infer_templates(samples: &[Sample], personal_words: &PersonalWords) -> Ve
     for index in 0..paths.iter().map(Vec::len).max().unwrap_or(0) {
         // The segments after each prefix that are neither IDs nor words that programs use.
         let mut unknown_siblings = BTreeMap::<String, BTreeSet<&str>>::new();
+        // How many of the numbers after each prefix are not keys of records, and how many are.
+        let mut number_counts = BTreeMap::<String, [usize; 2]>::new();
         for (path, prefix) in paths.iter().zip(&templates) {
+            if let Some(number) = path.get(index).filter(|it| !it.is_empty() && is_number(it)) {
+                let is_key = identifiers.is_record_key(&get_noun(prefix), number);
+                number_counts.entry(prefix.clone()).or_default()[usize::from(is_key)] += 1;
+            }
             let segment = path.get(index).filter(|it| !is_number(it) && !is_common_segment(it));
             unknown_siblings.entry(prefix.clone()).or_default().extend(segment);
         }
@@ -68,10 +84,14 @@ pub fn infer_templates(samples: &[Sample], personal_words: &PersonalWords) -> Ve
                         || personal_words.occur_in(segment)
                 }
             };
-            let noun = parent.trim_end_matches('s').replace(['-', '.'], "_");
+            let noun = get_noun(prefix);
+            // The name `NOUN_id` makes the draft keep the parameter.
+            let has_record_keys = number_counts
+                .get(prefix.as_str())
+                .is_some_and(|[other_count, key_count]| key_count > other_count);
             prefix.push_str(&match (is_data, is_collection) {
                 (false, _) => format!("/{segment}"),
-                (true, true) if is_number(segment) => format!("/{{{noun}_id}}"),
+                (true, true) if is_number(segment) && has_record_keys => format!("/{{{noun}_id}}"),
                 (true, _) => format!("/{{segment{}}}", index + 1),
             });
         }

@@ -4,6 +4,7 @@ use shadowtee_capture::Request;
 
 use super::percent::{Dialect, write_encoded};
 use crate::error::Result;
+use crate::fields::SampledFields;
 use crate::policy::{PathSegment, Route};
 use crate::walker::Walker;
 
@@ -89,7 +90,16 @@ impl<'a> Walker<'a> {
             output.push_str(scheme);
             self.write_authority(host, output)?;
         }
+        let leaf_count = self.get_samples().map_or(0, |samples| samples.leaves.len());
         self.write_target(self.policy.find_route(direction, &request), &request.target, output)?;
+        // The parameters of `url` are fields of its own route, and not of this exchange's.
+        if let Some(samples) = self.get_samples() {
+            samples.leaves.truncate(leaf_count);
+        }
         self.write_text(fragment, false, output)
+    }
+
+    fn get_samples(&mut self) -> Option<&mut SampledFields> {
+        self.log.as_mut()?.samples.as_mut()
     }
 }

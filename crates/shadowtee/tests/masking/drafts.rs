@@ -333,3 +333,47 @@ fn a_draft_neither_names_nor_keeps_a_key_that_is_a_postcode() {
         |line: &str| line.contains(".by_zip\"") && line.contains("keys look like data");
     assert!(policy.lines().any(has_key_rule), "{policy}");
 }
+
+#[test]
+fn a_draft_keeps_a_number_in_a_path_only_if_it_is_the_key_of_a_record() {
+    let workspace = Workspace::create();
+    for (path, body, is_kept) in [
+        ("gift-cards/7012345678901234", json!({"gift_card_id": 7}), false),
+        ("subscribers/447912345678", json!({}), false),
+        ("codes/483920", json!({}), false),
+        ("hooks/9f86d081884c7d659a2feaa0c55ad015", json!({}), false),
+        ("invitations/6d92078a-8246-4ba4-ae5b-76104861e7dc", json!({}), false),
+        ("invitations/17", json!({}), true),
+        ("orders/483920", json!({}), true),
+        ("orders/6d92078a-8246-4ba4-ae5b-76104861e7dc", json!({}), true),
+        ("orders/48392017", json!({"order_id": 48_390_000}), true),
+        ("orders/507f1f77bcf86cd799439011", json!({"_id": "507f1f77bcf86cd799439011"}), true),
+    ] {
+        workspace.write_har([build_entry(&format!("https://shop.test/{path}"), &body)]);
+        let policy = workspace.draft_policy("--har a.har");
+        let selector = policy.split('"').find(|text| text.starts_with("path.")).unwrap();
+        assert_eq!(find_action(&policy, selector) == Some("keep"), is_kept, "{path}: {policy}");
+    }
+}
+
+#[test]
+fn a_draft_lists_no_parameter_of_a_location_under_the_route_that_sends_it() {
+    let mut creation = build_entry("https://shop.test/orders", &json!({}));
+    let headers = json!([{"name": "location", "value": "/orders/7"}]);
+    creation["response"] = json!({"status": 201, "headers": headers, "content": {}});
+    let lookup = json!({"request": {"method": "GET", "url": "https://shop.test/orders/7"}});
+    let workspace = Workspace::create();
+    workspace.write_har([creation, lookup]);
+    let policy = workspace.draft_policy("--har a.har");
+    assert_eq!(policy.matches("path.order_id").count(), 1, "{policy}");
+}
+
+#[test]
+#[should_panic(expected = "ROUTE-3")]
+fn a_draft_keeps_no_credential_that_is_a_uuid_in_a_path() {
+    let workspace = Workspace::create();
+    let url = "https://shop.test/downloads/6d92078a-8246-4ba4-ae5b-76104861e7dc";
+    workspace.write_har([build_entry(url, &json!({}))]);
+    let policy = workspace.draft_policy("--har a.har");
+    assert_ne!(find_action(&policy, "path.download_id"), Some("keep"), "ROUTE-3");
+}
