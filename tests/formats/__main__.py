@@ -17,8 +17,8 @@ from .writer import STATE_NAMES, write_fixture
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 # What `apply` makes of the key and policy of each fixture with an earlier masking algorithm.
 UPGRADED_FINGERPRINTS = {
-    "042a1236c50d4e4fa7166398709c4c55": "e613f3ca9d7c3ca064b1fecd77c5ccb8",
-    "cd051a32c7746584577ef30528955a49": "7c45abd4e91d8c20e7f6f6e38332117d",
+    "042a1236c50d4e4fa7166398709c4c55": "a7d9cf8cd005fa53445ef5b185117efe",
+    "cd051a32c7746584577ef30528955a49": "fec0019bd2bd61736fce9927375bac9f",
 }
 
 
