@@ -1,10 +1,10 @@
-//! Gives the files that root creates to the user that the nodes run as.
+//! Keeps root from leaving files that the nodes' user cannot use.
 
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use rustix::fs::{AtFlags, Gid, Uid, chownat};
 
 /// If this process is root, gives `path` the owner and the group of its parent directory.
@@ -25,4 +25,20 @@ pub fn inherit_owner(path: &Path) -> anyhow::Result<()> {
         return Ok(());
     }
     change_owner().with_context(|| format!("cannot change the owner of {}", path.display()))
+}
+
+/// Fails for root if the nodes in `data_directory` run as another user, who could not use its files.
+pub fn check_user(data_directory: &Path) -> anyhow::Result<()> {
+    let mut paths =
+        ["snapshots", "worker", "log", ""].map(|name| data_directory.join(name)).into_iter();
+    if let Some((owner_id @ 1.., path)) =
+        paths.find_map(|path| Some((path.metadata().ok()?.uid(), path)))
+        && rustix::process::geteuid().is_root()
+    {
+        bail!(
+            "{} belongs to user {owner_id}, who cannot use the files of root: run the command as that user",
+            path.display()
+        );
+    }
+    Ok(())
 }

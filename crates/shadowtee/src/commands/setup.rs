@@ -18,6 +18,7 @@ use shadowtee_masking::{Direction, Policy};
 use tempfile::NamedTempFile;
 
 use super::options::ConfigOption;
+use super::ownership::check_user;
 use super::sampling::{bind_sampler, record_samples};
 use super::shutdown::listen_for_shutdown;
 use super::up::Nodes;
@@ -51,6 +52,7 @@ pub struct Arguments {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (config, config_path) = (arguments.config.load()?, &arguments.config.config);
+    check_user(&config.cluster.data_directory)?;
     shadowtee_agent::harden_process(config.capture.allow_swap)?;
     let read_database = async |row_count| match &config.database {
         Some(database) => DatabaseSample::read(database, row_count).await.map(Some),

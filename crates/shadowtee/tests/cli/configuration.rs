@@ -106,3 +106,16 @@ fn completions_name_the_commands() {
         "teardown",
     );
 }
+
+#[test]
+fn setup_refuses_root_if_the_nodes_have_another_user() {
+    let directory = tempfile::tempdir().unwrap();
+    let run =
+        |status, arguments| run_expecting(status, &mut build_command(directory.path(), arguments));
+    run(0, &["init"]);
+    let data_directory = directory.path().join("data");
+    fs::create_dir(&data_directory).unwrap();
+    chown(&data_directory, Some(65534), None).expect("this test must run as root");
+    assert_contains(&run(2, &["setup", "--duration", "1s"]), "run the command as that user");
+    assert_eq!(fs::read_dir(data_directory).unwrap().count(), 0);
+}

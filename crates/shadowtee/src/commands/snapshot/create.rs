@@ -1,7 +1,5 @@
 //! `shadowtee snapshot create`
 
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,6 +19,7 @@ use shadowtee_snapshot::{Progress, SnapshotBuilder};
 use super::describe_follow_problems;
 use crate::commands::options::Admin;
 use crate::commands::output::print_json;
+use crate::commands::ownership::check_user;
 use crate::commands::shutdown::listen_for_shutdown;
 
 const REGISTRATION_RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -89,22 +88,6 @@ pub async fn create_generation(admin: &Admin, json: bool) -> anyhow::Result<()> 
         report.table_count,
         ByteSize(generation.size_bytes),
     );
-    Ok(())
-}
-
-/// Fails for root if the nodes in `data_directory` run as another user, who could not read its snapshot.
-fn check_user(data_directory: &Path) -> anyhow::Result<()> {
-    let mut paths =
-        ["snapshots", "worker", "log", ""].map(|name| data_directory.join(name)).into_iter();
-    if let Some((owner_id @ 1.., path)) =
-        paths.find_map(|path| Some((path.metadata().ok()?.uid(), path)))
-        && rustix::process::geteuid().is_root()
-    {
-        bail!(
-            "{} belongs to user {owner_id}, who cannot read a snapshot of root: run the command as that user",
-            path.display()
-        );
-    }
     Ok(())
 }
 
