@@ -6,6 +6,9 @@
 - **Cause:** A partition now reads further back. It used a withdrawn route's recordings, and filled its store beyond the limit.
 - **Fix:** A context-free recording answers no request that has its own recording of that endpoint. The search ends at half of the store's limit.
 - **Cost:** Recordings before that point are not found.
-- **Not fixed:** A run does not know `context_free_routes`, so a withdrawn route's recording still answers a request that had no call there.
+- **Second fix:** Such a recording still answered a request that had no call there. The controller now records when each route was removed,
+  and its recordings answer no request that started later. A copy of the list at `run start` would have broken the replay of earlier ranges.
+  The controller's state has one more optional field. A removal that precedes an earlier build's last checkpoint is unknown.
+  `core/withdrawn_context_free_route_hides_new_call.py` and `a_run_knows_when_a_context_free_route_was_withdrawn` test it.
 - **Test:** `core/withdrawn_context_free_route_hides_call.py`, `core/old_recordings_evict_current_ones.py`, and
   `older_recordings_evict_no_newer_one` in `crates/interceptor/src/context_free.rs`.

@@ -11,6 +11,7 @@ mod report;
 mod run;
 mod settings;
 mod status;
+mod withdrawn_routes;
 
 pub use client::{ControllerClient, ControllerError};
 pub use generation::Generation;
@@ -20,3 +21,4 @@ pub use report::{ReportLedger, RunReport};
 pub use run::*;
 pub use settings::{ActivePolicy, Settings, SettingsChange};
 pub use status::*;
+pub use withdrawn_routes::WithdrawnRoutes;

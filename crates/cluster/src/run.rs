@@ -10,7 +10,7 @@ use shadowtee_config::{
 use shadowtee_log::TimeRange;
 use shadowtee_verdict::{DifferenceKind, Location, OVERFLOW_KEY};
 
-use crate::ActivePolicy;
+use crate::{ActivePolicy, WithdrawnRoutes};
 
 /// A `[service.NAME]` section.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,6 +92,9 @@ pub struct Run {
     /// The differences that were accepted for this run, each once. They affect only its report.
     #[serde(default)]
     pub acceptances: Vec<Acceptance>,
+    /// The routes that are no longer context-free. It is updated while the run is running.
+    #[serde(default, skip_serializing_if = "WithdrawnRoutes::is_empty")]
+    pub withdrawn_routes: WithdrawnRoutes,
     /// Whether workers still have work on it.
     pub state: RunState,
     /// They cover each slot and timestamp of the run once, each inside one period of one shard.

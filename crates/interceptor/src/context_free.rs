@@ -129,11 +129,19 @@ impl ContextFreeRecordings {
         }
     }
 
+    fn find_route(&self, call: &Request) -> Option<&RouteRecordings> {
+        select_route(call, self.routes.iter(), |route| &route.first_recording).first().copied()
+    }
+
+    /// Whether the route of `call` has a recording at or after `timestamp`.
+    pub fn has_recording_since(&self, call: &Request, timestamp: Timestamp) -> bool {
+        self.find_route(call).is_some_and(|it| it.entries.range((timestamp, 0)..).next().is_some())
+    }
+
     /// Returns the most similar recording of the call's route. Among equals it is the last one up to
     /// `now`, or else the first one after it.
     pub fn find(&self, call: &Request, now: Timestamp) -> Option<Arc<Capture>> {
-        let route =
-            *select_route(call, self.routes.iter(), |route| &route.first_recording).first()?;
+        let route = self.find_route(call)?;
         let (earlier, later) = (..=(now, u64::MAX), (now, u64::MAX)..);
         let keys: Vec<&EntryKey> = match route.keys_by_content.get(&hash_content(call)) {
             Some(keys) => take_window(keys.range(earlier), keys.range(later)).collect(),

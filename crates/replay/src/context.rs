@@ -10,7 +10,7 @@ use shadowtee_capture::{
     Capture, CaptureKind, FormatError, PayloadDecoder, Record, RowChange, SessionHash, SessionId,
     Timestamp,
 };
-use shadowtee_cluster::{NamedService, Run};
+use shadowtee_cluster::{NamedService, Run, WithdrawnRoutes};
 use shadowtee_config::ServiceConfig;
 use shadowtee_diff::{Comparator, Production, RunTraits};
 use shadowtee_interceptor::ContextFreeRecordings;
@@ -38,6 +38,8 @@ pub(crate) struct RunContext {
     pub comparator: Comparator,
     pub signer: TokenSigner,
     pub context_free_recordings: RefCell<ContextFreeRecordings>,
+    /// The current value of `run.withdrawn_routes`.
+    pub withdrawn_routes: RefCell<WithdrawnRoutes>,
     pub uncorrelated_recordings: Rc<RefCell<UncorrelatedRecordings>>,
     /// Whether production has made a call with context.
     pub has_correlated_calls: Cell<bool>,
@@ -105,6 +107,7 @@ impl RunContext {
             },
             signer,
             context_free_recordings: RefCell::default(),
+            withdrawn_routes: RefCell::new(run.withdrawn_routes.clone()),
             uncorrelated_recordings: Rc::default(),
             has_correlated_calls: Cell::new(false),
             has_store_writes: Cell::new(false),

@@ -18,7 +18,7 @@ const CONTEXT_FREE_PAGE_SIZE: u32 = 1024;
 /// How long a partition's start waits for the context-free calls before the newest page.
 const CONTEXT_FREE_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers the difference between the clocks of a gateway and a recorder.
-const CLOCK_MARGIN: Duration = Duration::from_secs(1);
+pub(crate) const CLOCK_MARGIN: Duration = Duration::from_secs(1);
 
 pub(crate) async fn retry_call<T>(
     mut call: impl AsyncFnMut() -> Result<T, LogError>,

@@ -148,8 +148,11 @@ impl Worker {
         for &assignment in &plan.assignments {
             let Some(run) = plan.runs.iter().find(|run| run.id == assignment.run) else { continue };
             let generations = filter_generations(run, &plan.generations).unwrap_or_default();
-            let partition_plan =
-                PartitionPlan { end: run.get_partition_end(assignment.slots), generations };
+            let partition_plan = PartitionPlan {
+                end: run.get_partition_end(assignment.slots),
+                generations,
+                withdrawn_routes: run.withdrawn_routes.clone(),
+            };
             if let Some(partition) = self.partitions.get(&assignment) {
                 partition.update_plan(partition_plan);
                 continue;

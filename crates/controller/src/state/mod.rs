@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use shadowtee_capture::{DropCounts, Epoch, GenerationId, RunId, SlotRange, SlotTable, Timestamp};
 use shadowtee_cluster::{
     Assignment, AuditEntry, Generation, Run, RunChange, Settings, SettingsChange,
-    VersionedSettings, WorkerId,
+    VersionedSettings, WithdrawnRoutes, WorkerId,
 };
 
 use self::drop_history::DropHistory;
@@ -38,6 +38,8 @@ pub struct State {
     enabled_version: Option<u64>,
     /// Oldest first. The last one belongs to `settings`.
     policy_periods: Vec<PolicyPeriod>,
+    #[serde(default, skip_serializing_if = "WithdrawnRoutes::is_empty")]
+    withdrawn_routes: WithdrawnRoutes,
     /// Ordered by timestamp.
     pub generations: Vec<Generation>,
     /// In the order of their removal. The snapshot node deletes their files.
@@ -175,7 +177,9 @@ impl State {
             Command::Audited(entry, command) => {
                 let run = command.get_changed_run(self);
                 let previous = run.map(|id| self.runs.get(&id).cloned());
+                let previous_routes = self.list_context_free_routes();
                 let id = self.execute(*command)?;
+                self.record_withdrawn_routes(previous_routes, entry.time);
                 if run.is_some_and(|id| Some(self.runs.get(&id).cloned()) == previous) {
                     return Ok(id);
                 }

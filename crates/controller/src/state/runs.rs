@@ -101,6 +101,7 @@ impl State {
             is_live: end.is_none(),
             accepted_rules: Vec::new(),
             acceptances: Vec::new(),
+            withdrawn_routes: self.withdrawn_routes.clone(),
             state: RunState::Running,
             partitions: Vec::new(),
         };

@@ -92,6 +92,23 @@ impl State {
         Ok(version)
     }
 
+    pub(super) fn list_context_free_routes(&self) -> Vec<String> {
+        let active = self.settings.as_ref();
+        active.map(|it| it.settings.capture.context_free_routes.clone()).unwrap_or_default()
+    }
+
+    /// Records which of `previous_routes` the settings lack since `time`.
+    pub(super) fn record_withdrawn_routes(
+        &mut self,
+        previous_routes: Vec<String>,
+        time: Timestamp,
+    ) {
+        self.withdrawn_routes.record_change(previous_routes, self.list_context_free_routes(), time);
+        for run in self.runs.values_mut().filter(|run| run.is_running()) {
+            run.withdrawn_routes.clone_from(&self.withdrawn_routes);
+        }
+    }
+
     fn end_policy_period(&mut self, end: Timestamp) -> Result<(), String> {
         let mut running_runs = self.runs.values().filter(|run| run.is_running());
         if let Some(run) = running_runs.find(|run| run.end.is_none_or(|run_end| run_end > end)) {

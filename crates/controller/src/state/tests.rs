@@ -112,6 +112,34 @@ fn live_run_starts_at_the_newest_snapshot_and_a_retry_returns_it() {
 }
 
 #[test]
+fn a_run_knows_when_a_context_free_route_was_withdrawn() {
+    let mut state = build_state_with_live_run();
+    let set_routes = |state: &mut State, route: &str, hour| {
+        let mut settings = state.settings.clone().unwrap().settings;
+        settings.capture.context_free_routes = vec![route.into()];
+        let command =
+            Command::ApplySettings { settings, closed_timestamp: Timestamp(0), log_version: 0 };
+        let entry =
+            AuditEntry { time: at_hour(hour), actor: "admin".into(), action: "applied".into() };
+        apply(state, Command::Audited(entry, command.into())).unwrap();
+    };
+    let list_removal_times = |state: &State, id| {
+        ["/messages", "/token"].map(|target| {
+            let call = shadowtee_capture::Request { target: target.into(), ..Default::default() };
+            state.runs[&RunId(id)].withdrawn_routes.find_removal_time(&call)
+        })
+    };
+    set_routes(&mut state, "/*", 11);
+    set_routes(&mut state, "/token", 12);
+    start_run(&mut state, 8, Some(10), Some(20)).unwrap();
+    for id in [1, 2] {
+        assert_eq!(list_removal_times(&state, id), [Some(at_hour(12)), None]);
+    }
+    set_routes(&mut state, "/*", 13);
+    assert_eq!(list_removal_times(&state, 1), [None, None]);
+}
+
+#[test]
 fn run_is_refused_without_a_snapshot_that_precedes_it() {
     let mut state = State::default();
     assert!(start_run(&mut state, 1, None, None).unwrap_err().contains("shadowtee apply"));

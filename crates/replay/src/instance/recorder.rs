@@ -29,6 +29,7 @@ use crate::context::RunContext;
 use crate::recordings::{RecordingSearch, UncorrelatedRecordings};
 use crate::routes::list_targets;
 use crate::rpc::CallResponder;
+use crate::run_log::CLOCK_MARGIN;
 use crate::slow_calls::AnswerDelay;
 use crate::values::Words;
 
@@ -52,6 +53,8 @@ const MAX_DESTINATION_COUNT: usize = 8192;
 pub(crate) struct OpenRequest {
     /// When production answered it.
     timestamp: Timestamp,
+    /// When production received it.
+    started_at: Timestamp,
     /// Production's calls with the request's context, then those without that the side has used.
     pub recordings: Vec<Capture>,
     is_used: Vec<bool>,
@@ -88,6 +91,7 @@ impl OpenRequest {
     ) -> Self {
         Self {
             timestamp: capture.header.timestamp,
+            started_at: capture.header.timestamp - capture.latency,
             is_used: vec![false; recordings.len()],
             may_lack_context: recordings
                 .iter()
@@ -434,16 +438,19 @@ impl EffectRecorder {
         let is_exclusive = state.exclusive_request.is_some();
         let is_background =
             context.is_none() && self.context.routes.borrow().background_jobs.has_call(&request);
+        let may_have_owner = !is_background && !state.open_requests.is_empty();
         let mut owner = state.get_owner(context).filter(|_| !is_background);
         let index = owner.as_mut().and_then(|owner| owner.find_unused_index(&request));
         if index.is_none() {
             let time =
                 owner.as_ref().map_or(self.context.replay_position.get(), |owner| owner.timestamp);
+            let started_at = owner.as_ref().map_or(time, |owner| owner.started_at);
             if let Some(recording) =
                 self.context.context_free_recordings.borrow().find(&request, time)
                 && !owner
                     .as_ref()
                     .is_some_and(|owner| owner.has_own_recording(&recording.exchange.request))
+                && !(may_have_owner && self.is_route_withdrawn(&request, started_at))
             {
                 self.send_shared_recording(&recording, &request, responder);
                 let call = ObservedCall { request, answer: CallAnswer::Shared };
@@ -493,6 +500,15 @@ impl EffectRecorder {
         if !is_open {
             owner.add_effect(Effect::Call(ObservedCall { request, answer }));
         }
+    }
+
+    /// Whether the route of `call` was no longer context-free at `time`. A later recording shows that a tee
+    /// still had the previous settings.
+    fn is_route_withdrawn(&self, call: &Request, time: Timestamp) -> bool {
+        let removed_at = self.context.withdrawn_routes.borrow().find_removal_time(call);
+        let recordings = self.context.context_free_recordings.borrow();
+        removed_at.is_some_and(|removed_at| removed_at < time)
+            && !recordings.has_recording_since(call, time - CLOCK_MARGIN)
     }
 
     /// Chooses and consumes a recording for a call that any request in progress may have made.

@@ -18,7 +18,9 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use shadowtee_capture::{DropCounts, GenerationId, Timestamp};
-use shadowtee_cluster::{Assignment, Generation, Pace, PartitionPhase, PartitionStatus};
+use shadowtee_cluster::{
+    Assignment, Generation, Pace, PartitionPhase, PartitionStatus, WithdrawnRoutes,
+};
 use shadowtee_log::{Commit, PartitionId, PartitionState};
 use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::sleep;
@@ -58,6 +60,7 @@ pub(crate) struct PartitionPlan {
     pub end: Option<Timestamp>,
     /// The generations that the run can use. Empty for a service without a database.
     pub generations: Vec<Generation>,
+    pub withdrawn_routes: WithdrawnRoutes,
 }
 
 /// One attempt at a partition, on overlays of its own.
@@ -269,6 +272,7 @@ impl Partition {
         loop {
             sleep(MAINTENANCE_INTERVAL).await;
             self.generations.check_starting(&self.plan.borrow().generations)?;
+            self.context.withdrawn_routes.replace(self.plan.borrow().withdrawn_routes.clone());
             let mut scheduler = self.scheduler.borrow_mut();
             scheduler.set_byte_limit(self.context.host.get_partition_buffer_bytes());
             let newest_generation = self.generations.get_newest_ready();
