@@ -7,6 +7,5 @@
   production's timeout may have been a proxy's.
 - **Cost:** A timeout that is deliberately over 1 s longer needs a rule.
 - **Not fixed:** Runs without a control, and calls whose stall ends after the response. A call without context shows only if its request is executed again.
-  Nor is a stall after the head (TIMER-6, `connectors/removed_body_timeout_matches.py`): a client that leaves a body unread stays connected too.
 - **Test:** `connectors/removed_call_timeout_matches.py`, `a_timeout_that_does_not_expire_is_compared_only_with_the_control` in
   `crates/diff/tests/comparison/calls.rs`, and `reproduces_recorded_failures_and_trailers` in `crates/shadowtee/tests/sandbox/interception.rs`.

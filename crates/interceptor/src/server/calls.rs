@@ -227,6 +227,9 @@ fn convert_reply(
                 if failure == Failure::Timeout {
                     worker.report(ServerMessage::BodyAwaited { recording_id, context }, None).await;
                     tokio::time::sleep(body_duration.saturating_add(TIMEOUT_MARGIN)).await;
+                    worker
+                        .report(ServerMessage::TimeoutUnexpired { recording_id, context }, None)
+                        .await;
                 }
             };
             convert_response(response, is_head, Some(Box::pin(stall))).map(Answer::from)

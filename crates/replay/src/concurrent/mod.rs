@@ -17,6 +17,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use shadowtee_capture::{Capture, DropReason, Failure, Outcome, Timestamp};
 use shadowtee_cluster::Generation;
 use shadowtee_diff::{
@@ -333,7 +334,9 @@ impl Environment {
                     session.identifiers.clone(),
                 );
                 instance.recorder.open_request(id, open_request, false);
-                instance.send_request(encoded)
+                instance
+                    .send_request(encoded)
+                    .inspect(move |_| instance.recorder.record_response(id))
             });
         let (candidate, control) = (sends.next().expect("a run has a candidate"), sends.next());
         self.in_flight_count.update(|count| count + 1);

@@ -443,7 +443,13 @@ impl Executor {
         let is_clock_exact =
             context.run.spec.replay.virtual_clock && results().all(|side| side.is_clock_exact);
         let late_delay = results().filter_map(|side| side.late_delay).max();
-        let has_awaited_body = results().any(|side| side.request.has_awaited_body);
+        // If both sides wait for a body and only the control's timeout expires, the recording lacks nothing.
+        let lacks_body_timeout = candidate.request.has_unexpired_body_timeout
+            && control.as_ref().is_some_and(|SideResult { request, .. }| {
+                request.has_awaited_body && !request.has_unexpired_body_timeout
+            });
+        let has_awaited_body =
+            !lacks_body_timeout && results().any(|side| side.request.has_awaited_body);
         // A candidate that alone exceeds the limit has more writes than the control.
         let has_omitted_writes =
             control.as_ref().is_some_and(|side| side.request.has_omitted_writes);
@@ -627,6 +633,7 @@ impl UndoableSide {
         let observe = async {
             let sent_at = Instant::now();
             let mut observation = instance.send_request(encoded).await?;
+            instance.recorder.record_response(id);
             let answered_at = Instant::now();
             let call_window = context.run.spec.replay.call_window;
             let margin = if awaits_late_calls { call_window } else { LATE_CALL_MARGIN };

@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use shadowtee_capture::{
@@ -47,6 +47,10 @@ const MAX_WRITE_BYTES: usize = 64 << 20;
 const MAX_UNOWNED_COUNT: usize = 1 << 16;
 /// The kernel records no more destinations.
 const MAX_DESTINATION_COUNT: usize = 8192;
+/// A client that closes a response sooner after its head does not need the body. That is no timeout.
+const MIN_BODY_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long after a side's response the reset of a call that preceded it can be reported.
+const MAX_RESET_REPORT_DELAY: Duration = Duration::from_millis(250);
 
 /// One side's part of a request, from just before it is sent until its effects are complete.
 #[derive(Default)]
@@ -75,6 +79,10 @@ pub(crate) struct OpenRequest {
     extra_call_bytes: usize,
     /// Whether the side waited for a part of a response body that is not recorded.
     pub has_awaited_body: bool,
+    /// Whether its response waited for such a part until the interceptor reset the call.
+    pub has_unexpired_body_timeout: bool,
+    /// When the side responded.
+    pub answered_at: Option<Instant>,
     shared_call_count: usize,
     shared_call_bytes: usize,
     write_count: usize,
@@ -129,9 +137,21 @@ impl OpenRequest {
         }
     }
 
-    /// Marks the last call that the recording with `recording_id` has answered.
-    fn mark_unexpired_timeout(&mut self, recording_id: CaptureId) {
+    /// Marks the last call that the recording with `recording_id` has answered, and that was
+    /// still open at `reset_at`.
+    fn mark_unexpired_timeout(&mut self, recording_id: CaptureId, reset_at: Instant) {
         let index = self.recordings.iter().position(|it| it.header.id == recording_id);
+        if let Some(Outcome::Partial(partial)) =
+            index.map(|index| &self.recordings[index].exchange.outcome)
+        {
+            // A client that leaves the body unread stays connected too, but does not delay the response.
+            let is_unread =
+                self.answered_at.is_some_and(|it| it + MAX_RESET_REPORT_DELAY < reset_at);
+            if is_unread || partial.body_duration < MIN_BODY_TIMEOUT {
+                return;
+            }
+            self.has_unexpired_body_timeout = true;
+        }
         for effect in self.effects.iter_mut().rev() {
             if let Effect::Call(call) = effect
                 && Some(call.answer) == index.map(CallAnswer::Recording)
@@ -312,6 +332,11 @@ impl EffectRecorder {
         action(self.state.borrow_mut().open_requests.entry(id).or_default())
     }
 
+    /// Records that the side has responded to the open request `id`.
+    pub fn record_response(&self, id: CaptureId) {
+        self.use_request(id, |request| request.answered_at = Some(Instant::now()));
+    }
+
     pub fn close_request(&self, id: CaptureId) -> OpenRequest {
         let mut state = self.state.borrow_mut();
         state.exclusive_request = None;
@@ -400,7 +425,7 @@ impl EffectRecorder {
             }
             InterceptorEvent::TimeoutUnexpired { recording_id, context } => {
                 if let Some(owner) = state.get_owner(context) {
-                    owner.mark_unexpired_timeout(recording_id);
+                    owner.mark_unexpired_timeout(recording_id, Instant::now());
                 }
             }
             InterceptorEvent::KafkaConnected => {
@@ -583,17 +608,12 @@ impl EffectRecorder {
 
 #[cfg(test)]
 mod tests {
-    use shadowtee_capture::{Exchange, RecordHeader};
+    use shadowtee_capture::{Exchange, Failure, PartialResponse, RecordHeader};
 
     use super::*;
 
-    #[test]
-    fn a_header_selects_among_recordings_with_equal_content() {
-        let calls = ["first", "second"].map(|account| Request {
-            headers: [("stripe-account", account)].into_iter().collect(),
-            ..Request::default()
-        });
-        let recordings = calls.clone().map(|request| Capture {
+    fn build_recording(request: Request, outcome: Outcome) -> Capture {
+        Capture {
             header: RecordHeader {
                 timestamp: Timestamp(0),
                 clock_error_us: 0,
@@ -603,8 +623,42 @@ mod tests {
             },
             route: "/".into(),
             latency: Default::default(),
-            exchange: Exchange { request, outcome: Outcome::Response(Default::default()) },
+            exchange: Exchange { request, outcome },
+        }
+    }
+
+    #[test]
+    fn a_body_timeout_is_unexpired_only_if_production_and_the_response_waited() {
+        let cases =
+            [(300, None, true), (300, Some(1), true), (300, Some(1000), false), (5, None, false)];
+        for (body_duration_ms, response_age_ms, expected) in cases {
+            let partial = PartialResponse {
+                response: Default::default(),
+                failure: Failure::Timeout,
+                body_duration: Duration::from_millis(body_duration_ms),
+            };
+            let recording = build_recording(Request::default(), Outcome::Partial(partial.into()));
+            let mut request = OpenRequest::new(&recording, vec![recording.clone()], Rc::default());
+            let answer = CallAnswer::Recording(0);
+            request.add_effect(Effect::Call(ObservedCall { request: Request::default(), answer }));
+            let reset_at = Instant::now() + Duration::from_secs(1);
+            request.answered_at = response_age_ms.map(|age| reset_at - Duration::from_millis(age));
+            request.mark_unexpired_timeout(recording.header.id, reset_at);
+            let headers = &request.effects[0].as_call().unwrap().request.headers;
+            assert_eq!(headers.get(UNEXPIRED_TIMEOUT_HEADER).is_some(), expected);
+            assert_eq!(request.has_unexpired_body_timeout, expected);
+        }
+    }
+
+    #[test]
+    fn a_header_selects_among_recordings_with_equal_content() {
+        let calls = ["first", "second"].map(|account| Request {
+            headers: [("stripe-account", account)].into_iter().collect(),
+            ..Request::default()
         });
+        let recordings = calls
+            .clone()
+            .map(|request| build_recording(request, Outcome::Response(Default::default())));
         let mut request = OpenRequest::new(&recordings[0], recordings.to_vec(), Rc::default());
         assert_eq!(request.find_unused_index(&calls[1]), Some(1));
     }
