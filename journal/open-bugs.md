@@ -121,7 +121,6 @@ An empty cell means that no test shows what is open.
 | B5 | A masked session token has another hash, so no lane reproduces its requests. Session replays are too slow for a live run. | `verdicts/hashed_session_token_is_inconclusive.py` |
 | RESTORE-4, its cost | Randomly sampled writes to a stub make most requests suspects. Without lanes, 600 had not finished after 280 s, and under load some were `budget`. | `core/sampled_stub_calls_fail_gate.py` |
 | B12 | No state reproduces a request with another's commit between its transactions, one more than 60 s behind its lane, or a session of over 8,192 requests. File times and monotonic lifetimes stay real. | `verdicts/commit_between_transactions_is_inconclusive.py` |
-| TIMER-2 | Since the fix of UPKEEP-9, any change of the fingerprint hides all earlier context-free calls. A service that needs one to start leaves its run pending. | `connectors/policy_edit_loses_startup_call.py` |
 | WIRE-4, WIRE-5, in part | A partition reads the context-free calls before the newest 1,024 for only 2 s, and up to 32 MiB. A busier route can displace a token's recording, or the 200 before a poll's 304s. The log has no index by route. | `core/large_recordings_displace_token_recording.py` |
 | TABLE-13, in part | With a migration's trigger, the undo is a transaction of its own, so a job that deletes its rows can fail a lane. | `database/lane_with_trigger_fails_beside_poller.py` |
 | B10, in part | `SQL_ASCII` bytes that are not UTF-8 fail the snapshot, and tables above 128 MiB are reordered. | `copies_an_sql_ascii_database_with_bytes_that_are_not_utf8` |

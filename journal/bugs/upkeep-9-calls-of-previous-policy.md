@@ -6,6 +6,5 @@
 - **Cause:** A partition read the earlier context-free calls without a lower bound.
 - **Fix:** It stops at the start of its run's fingerprint period.
 - **Cost:** After such a change, requests that need such a call are `incomplete_recording` until production repeats it.
-  A service that needs it to start cannot start (TIMER-2, `connectors/policy_edit_loses_startup_call.py`). The fix stays, since the
-  old recordings gave wrong verdicts and clear values.
+  The fix of TIMER-2 limits this to the calls that the change affects.
 - **Test:** `operations/run_replays_calls_of_previous_policy.py`

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use shadowtee_capture::{GenerationId, ProducerId, RunId};
+use shadowtee_capture::{Fingerprint, GenerationId, ProducerId, RunId};
 use shadowtee_config::Config;
 use shadowtee_rpc::{CallError, LeaderClient, Role, Status, Transport};
 
@@ -98,6 +98,14 @@ impl ControllerClient {
     /// Returns the active settings, or `None` before the first `shadowtee apply`.
     pub async fn get_settings(&self) -> Result<Option<Settings>, ControllerError> {
         self.call(protocol::GET_SETTINGS, ()).await
+    }
+
+    /// Returns the active or earlier policy with `fingerprint`, if the controllers have it.
+    pub async fn get_policy(
+        &self,
+        fingerprint: Fingerprint,
+    ) -> Result<Option<ActivePolicy>, ControllerError> {
+        self.call(protocol::GET_POLICY, fingerprint).await
     }
 
     /// Applies `change`, and returns the active settings once every shard accepts their fingerprint.

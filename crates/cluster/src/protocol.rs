@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use shadowtee_capture::{GenerationId, ProducerId, RunId};
+use shadowtee_capture::{Fingerprint, GenerationId, ProducerId, RunId};
 use shadowtee_rpc::Role::{Admin, Agent, Controller, Worker};
 use shadowtee_rpc::{CodecError, Message, Method, Role};
 
@@ -50,6 +50,9 @@ pub const SNAPSHOT_HEARTBEAT: ControllerMethod<SnapshotHeartbeat, ()> =
 /// See [`ControllerClient::get_settings`].
 pub const GET_SETTINGS: ControllerMethod<(), Option<Settings>> =
     declare("controller.get_settings", &[Admin, Worker]);
+/// See [`ControllerClient::get_policy`].
+pub const GET_POLICY: ControllerMethod<Fingerprint, Option<ActivePolicy>> =
+    declare("controller.get_policy", &[Admin, Worker]);
 /// See [`ControllerClient::change_settings`].
 pub const CHANGE_SETTINGS: ControllerMethod<SettingsChange, VersionedSettings> =
     declare("controller.change_settings", &[Admin]);

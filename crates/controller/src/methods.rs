@@ -41,6 +41,9 @@ pub fn add_methods(router: &mut Router, controller: &Arc<Controller>) {
     methods.add(protocol::REPORT_GATEWAYS, |call, gateways| async move {
         Ok(call.controller.registry.lock().record_gateways(&gateways, Instant::now()))
     });
+    methods.add(protocol::GET_POLICY, |call, fingerprint| {
+        call.read(move |state| state.get_policy(fingerprint).cloned())
+    });
     methods.add(protocol::GET_SETTINGS, |call, ()| {
         call.read(|state| Some(state.settings.as_ref()?.settings.clone()))
     });
@@ -93,7 +96,7 @@ impl Methods<'_> {
 }
 
 impl Call {
-    async fn read<T>(self, read: fn(&State) -> T) -> Result<T, Status> {
+    async fn read<T>(self, read: impl FnOnce(&State) -> T) -> Result<T, Status> {
         self.controller.read_state(read).await
     }
 

@@ -51,7 +51,7 @@ pub use names::{
 };
 pub use owners::{classify_route, classify_section, classify_table};
 pub use policy::version::ALGORITHM_VERSION;
-pub use policy::{Action, Direction, Policy, format_selector};
+pub use policy::{Action, Direction, Policy, PolicyChange, format_selector};
 pub use postcode::{has_postcode_format, is_keyed_by_postcodes, is_postcode_key};
 pub use redis::RedisKeyMasker;
 pub use safe_values::{fits_kind, has_precise_number, identifies_person, is_time};

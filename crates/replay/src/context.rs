@@ -165,9 +165,13 @@ impl RunContext {
             self.has_uncorrelated_calls.set(true);
             self.uncorrelated_recordings.borrow_mut().enqueue_record(record);
         } else if let Ok(recording) = self.decode_record(record) {
-            self.count_cleared_fields(&recording);
-            self.context_free_recordings.borrow_mut().add(Arc::new(recording));
+            self.add_context_free_recording(recording);
         }
+    }
+
+    pub fn add_context_free_recording(&self, recording: Capture) {
+        self.count_cleared_fields(&recording);
+        self.context_free_recordings.borrow_mut().add(Arc::new(recording));
     }
 
     pub fn remove_shared_recordings(&self, before: Timestamp) {

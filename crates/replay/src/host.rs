@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use bytesize::ByteSize;
+use shadowtee_cluster::ControllerClient;
 use shadowtee_config::Config;
 use shadowtee_database::SnapshotStore;
 use shadowtee_log::LogClient;
@@ -27,6 +28,7 @@ pub(crate) struct Host {
     pub(crate) max_clock_error: std::time::Duration,
     pub retention_age: std::time::Duration,
     pub log: LogClient,
+    pub controller: ControllerClient,
     pub snapshots: SnapshotStore,
     pub images: ImageCache,
     /// The parts of a sandbox's specification that do not depend on the run.
@@ -82,6 +84,7 @@ impl Host {
             max_clock_error: config.storage.max_clock_error,
             retention_age: config.storage.retention_age,
             log: LogClient::new(transport, config),
+            controller: ControllerClient::new(config, transport),
             snapshots: SnapshotStore::new(config),
             images: ImageCache::default(),
             sandbox_spec: SandboxSpec {

@@ -35,6 +35,7 @@ mod instance;
 mod intake;
 mod partition;
 mod patches;
+mod policy_history;
 mod processors;
 mod recordings;
 mod request;

@@ -12,6 +12,7 @@ use shadowtee_log::{
 use crate::ReplayError;
 use crate::context::RunContext;
 use crate::intake::RecordedRequest;
+use crate::policy_history::PolicyHistory;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const CONTEXT_FREE_PAGE_SIZE: u32 = 1024;
@@ -109,28 +110,30 @@ impl RunLog {
     ) -> Result<(), ReplayError> {
         let shard = self.client.get_slot_table().initial_map().get_shard(slot);
         let history = retry_call(async || self.client.get_shard_history(shard).await).await?;
-        let mut period_starts = history.fingerprint_periods.iter().map(|period| period.range.after);
-        // The calls up to this time were masked with another key or policy.
-        let period_start =
-            period_starts.rfind(|&time| time <= context.run.start).unwrap_or_default();
+        let policies = PolicyHistory::fetch(context, &history.fingerprint_periods).await;
         // Returns a page, and the end of the preceding one.
         let fetch_page = async |page_end| {
             let mut records = retry_call(async || {
                 self.client.get_context_free_calls(shard, page_end, CONTEXT_FREE_PAGE_SIZE).await
             })
             .await?;
-            records.retain(|record| record.header.timestamp > period_start);
+            records.retain(|record| record.header.timestamp > policies.start);
             let next_end = records.first().map(|it| it.header.timestamp - Duration::from_nanos(1));
             Ok::<_, ReplayError>(next_end.map(|next_end| (records, next_end)))
         };
         let Some((records, older_through)) = fetch_page(through).await? else { return Ok(()) };
-        records.iter().for_each(|record| context.add_shared_recording(record));
+        let decode_usable = |record: &Record| {
+            context.decode_record(record).ok().filter(|call| policies.is_usable(call))
+        };
+        records
+            .iter()
+            .filter_map(decode_usable)
+            .for_each(|it| context.add_context_free_recording(it));
         let load_older_pages = async {
             let mut page_end = older_through;
             while let Some((records, next_end)) = fetch_page(page_end).await? {
                 let mut store = context.context_free_recordings.borrow_mut();
-                let mut recordings =
-                    records.iter().rev().filter_map(|it| context.decode_record(it).ok());
+                let mut recordings = records.iter().rev().filter_map(decode_usable);
                 if !recordings.all(|recording| store.try_add_older(recording.into(), older_through))
                 {
                     break;

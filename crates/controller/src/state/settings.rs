@@ -1,7 +1,7 @@
 //! The active settings, and which policy masked which range of the log.
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::Timestamp;
+use shadowtee_capture::{Fingerprint, Timestamp};
 use shadowtee_cluster::{ActivePolicy, Settings, VersionedSettings};
 use shadowtee_log::ActiveFingerprint;
 
@@ -161,15 +161,20 @@ impl State {
                 ));
             }
         };
-        let earlier = self.policy_periods.iter().rev();
-        let earlier = earlier.map(|period| period.last_policy.as_ref().unwrap_or(&period.policy));
-        let active = self.settings.iter().map(|active| &active.settings.policy);
-        active.chain(earlier).find(|policy| policy.fingerprint == fingerprint).ok_or_else(|| {
+        self.get_policy(fingerprint).ok_or_else(|| {
             format!(
                 "the range was masked with fingerprint {fingerprint}, whose policy the controllers \
                  have lost: use `shadowtee apply` with that key and policy once"
             )
         })
+    }
+
+    /// Returns the newest version of the policy with `fingerprint`.
+    pub fn get_policy(&self, fingerprint: Fingerprint) -> Option<&ActivePolicy> {
+        let earlier = self.policy_periods.iter().rev();
+        let earlier = earlier.map(|period| period.last_policy.as_ref().unwrap_or(&period.policy));
+        let active = self.settings.iter().map(|active| &active.settings.policy);
+        active.chain(earlier).find(|policy| policy.fingerprint == fingerprint)
     }
 
     /// Returns the first version of the one policy whose period covers `start..end`.

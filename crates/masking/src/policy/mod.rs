@@ -1,6 +1,7 @@
 //! The policy: which routes exist, and the action on each field and column.
 
 mod automaton;
+mod change;
 mod compile;
 mod cursor;
 mod descriptors;
@@ -18,6 +19,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub(crate) use automaton::Automaton;
+pub use change::PolicyChange;
 pub(crate) use cursor::{Cursor, KeyKind, Origin, Step};
 use descriptors::{Descriptors, embed_descriptor_sets, remove_descriptor_set};
 use file::PolicyFile;

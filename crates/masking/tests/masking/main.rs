@@ -14,6 +14,7 @@ mod limits;
 mod mutation;
 mod names;
 mod policy;
+mod policy_change;
 mod presets;
 mod signatures;
 mod tokens;

@@ -73,10 +73,17 @@ impl Launcher<'_> {
     }
 
     pub fn to_startup_error(&self, error: &dyn std::error::Error) -> ReplayError {
+        let mut cause = format_error_chain(error);
+        if let Some(call) = self.recorder.describe_unanswered_call() {
+            cause = format!(
+                "its call `{call}` has no recording under the run's masking policy (list the route in \
+                 capture.context_free_routes, then restart one production instance and start a new run); {cause}"
+            );
+        }
         ReplayError::Startup {
             side: self.side,
             service: self.service.name.clone(),
-            cause: self.context.scrub_output(self.side, &format_error_chain(error)),
+            cause: self.context.scrub_output(self.side, &cause),
         }
     }
 }

@@ -349,6 +349,15 @@ impl EffectRecorder {
         std::mem::take(&mut state.unowned_effects)
     }
 
+    /// Describes the last call of no request that had no recording.
+    pub(super) fn describe_unanswered_call(&self) -> Option<String> {
+        let state = self.state.borrow();
+        let mut effects = state.unowned_effects.iter().map(|unowned| &unowned.effect);
+        let is_unanswered =
+            |it: &&Effect| it.as_call().is_some_and(|it| it.answer == CallAnswer::Unanswered);
+        list_targets(effects.rfind(is_unanswered)?).pop()
+    }
+
     /// Takes only the store writes among the unowned effects.
     pub fn take_unowned_writes(&self) -> Vec<Effect> {
         let state = &mut *self.state.borrow_mut();
