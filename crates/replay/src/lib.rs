@@ -46,6 +46,7 @@ mod scheduler;
 mod session;
 mod session_table;
 mod slow_calls;
+mod stub_writes;
 mod values;
 mod worker;
 

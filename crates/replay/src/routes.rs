@@ -12,6 +12,7 @@ use crate::background::{BackgroundJobs, hash_value};
 use crate::exclusive::{AddedColumns, OmittedTables};
 use crate::intake::RecordedRequest;
 use crate::slow_calls::TestedLatencies;
+use crate::stub_writes::UncorrelatedStubWrites;
 
 /// Further routes share one entry.
 const MAX_ROUTE_COUNT: usize = 1 << 14;
@@ -251,6 +252,7 @@ pub(crate) struct Routes {
     pub background_jobs: BackgroundJobs,
     /// The kinds of transaction that each side has had in the concurrent replay.
     pub concurrent_writes: [BackgroundJobs; 2],
+    pub stub_writes: UncorrelatedStubWrites,
     pub added_columns: AddedColumns,
     pub omitted_tables: OmittedTables,
     /// Looking for a background job, because a sandbox had an effect between two requests.

@@ -438,6 +438,11 @@ impl Executor {
             control.as_ref().map_or(&[][..], |side| &side.request.refused_connections);
         connections.retain(|destination| !shared_connections.contains(destination));
         candidate.observation.effects.extend(connections.into_iter().map(Effect::Refusal));
+        for side in [&mut candidate].into_iter().chain(&mut control) {
+            let background_writes = &context.routes.borrow().stub_writes.background_writes;
+            let writes = side.request.stub_writes.drain(..);
+            side.observation.effects.extend(writes.filter(|it| !background_writes.has_effect(it)));
+        }
 
         let results = || [&candidate].into_iter().chain(&control);
         let is_clock_exact =
@@ -655,6 +660,7 @@ impl UndoableSide {
             };
             let mut call_count = 0;
             collect_effects(&mut observation.effects, &mut call_count).await?;
+            instance.recorder.use_request(id, |request| request.has_been_idle = true);
             let mut is_clock_exact = is_frozen.get();
             let (idle_at, mut late_delay) = (Instant::now(), None);
             let may_write = !is_safe_method(&subject.production.capture.exchange.request.method);

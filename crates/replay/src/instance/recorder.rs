@@ -31,6 +31,7 @@ use crate::routes::list_targets;
 use crate::rpc::CallResponder;
 use crate::run_log::CLOCK_MARGIN;
 use crate::slow_calls::AnswerDelay;
+use crate::stub_writes::build_stub_write;
 use crate::values::Words;
 
 /// A request's effects beyond this count and its recordings are not kept. It already differs.
@@ -83,6 +84,10 @@ pub(crate) struct OpenRequest {
     pub has_unexpired_body_timeout: bool,
     /// When the side responded.
     pub answered_at: Option<Instant>,
+    /// Whether the side has been idle since.
+    pub has_been_idle: bool,
+    /// Its writes to stubs without context until then, if it is executed alone.
+    pub stub_writes: Vec<Effect>,
     shared_call_count: usize,
     shared_call_bytes: usize,
     write_count: usize,
@@ -440,6 +445,11 @@ impl EffectRecorder {
             InterceptorEvent::KafkaConnected => {
                 state.kafka_activity.connected_at = Some(Instant::now())
             }
+            InterceptorEvent::Stubbed { request, context: None }
+                if !is_safe_method(&request.method) =>
+            {
+                self.record_stub_write(state, build_stub_write(&request));
+            }
             InterceptorEvent::Stubbed { mut request, context } => {
                 decode_call_body(&mut request);
                 let answer = match is_safe_method(&request.method) {
@@ -451,6 +461,20 @@ impl EffectRecorder {
                 state.add_shared_call(context, call);
             }
             InterceptorEvent::Published { .. } => {}
+        }
+    }
+
+    /// Records a write to a stub that has no context.
+    fn record_stub_write(&self, state: &mut RecorderState, write: Effect) {
+        let writes = &mut self.context.routes.borrow_mut().stub_writes;
+        writes.has_any = self.context.run.spec.control.is_some();
+        match state.get_owner(None).filter(|owner| !owner.has_been_idle) {
+            Some(owner) if owner.stub_writes.len() < MAX_EXTRA_EFFECT_COUNT => {
+                owner.stub_writes.push(write)
+            }
+            // The concurrent replay does not know when a side is idle.
+            None if !self.is_counted => writes.background_writes.add_effect(&write),
+            _ => {}
         }
     }
 

@@ -161,7 +161,10 @@ impl Partition {
         }
         // The pairing of effects checks no derived value, nor their order, nor whose they are.
         let may_be_unchecked = screened.screening.has_derived_value()
-            || (routes.has_paired_effect || context.has_store_writes.get()) && screened.may_write();
+            || (routes.has_paired_effect
+                || routes.stub_writes.has_any
+                || context.has_store_writes.get())
+                && screened.may_write();
         let history = routes.get_mut(screened.route);
         // Where the concurrent replay has missed a mismatch, its match is no verdict at any lag.
         // Nor is it where a late effect may have had no contender, because the settle time was unknown.
