@@ -55,6 +55,15 @@ impl Comparator {
         }
     }
 
+    /// Makes it a difference if `verify_token` accepts the control's JSON Web Token and not the candidate's.
+    pub fn with_token_verifier(
+        mut self,
+        verify_token: impl Fn(&str) -> bool + Send + 'static,
+    ) -> Self {
+        self.settings.verify_token = Box::new(verify_token);
+        self
+    }
+
     /// Makes the comparator build evidence for every request.
     pub fn with_full_evidence(self) -> Self {
         Self { example_counts: None, ..self }

@@ -37,6 +37,8 @@ const MIN_LABELED_LENGTH: usize = 3;
 const MAX_CURRENT_DATE_SECONDS: u64 = 36 * 3600;
 /// Follows the field of a JSON Web Token in the fields of its claims.
 const CLAIMS_SUFFIX: &str = ".(claims)";
+/// Follows [`CLAIMS_SUFFIX`] in the field that says whether the sandbox's secret signed the claims.
+const VERIFIED_SUFFIX: &str = ".(verified)";
 const ETAG_FIELD: &str = "headers.etag";
 /// A shorter cookie is a setting, not a credential.
 const MIN_CREDENTIAL_LENGTH: usize = 12;
@@ -340,6 +342,16 @@ impl<'a> Pair<'a> {
     fn compare_claims(&mut self, channel: Channel, field: &str, texts: [&str; 2]) {
         if matches!(self.relation, Relation::Production(..)) {
             return;
+        }
+        let verify_token = &self.scope.settings.verify_token;
+        let [reference, actual] = texts.map(|text| find_jwts(text).map(|range| &text[range]));
+        if reference.zip(actual).any(|tokens| verify_token(tokens.0) && !verify_token(tokens.1)) {
+            let values = [true, false].map(Value::Bool);
+            self.walk(channel, |walker| {
+                walker.descend(&[field, CLAIMS_SUFFIX, VERIFIED_SUFFIX], |walker| {
+                    walker.compare(&values[0], &values[1])
+                });
+            });
         }
         let [reference, actual] = texts.map(|text| {
             find_jwts(text).filter_map(|range| decode_jwt_claims(text[range].as_bytes()))

@@ -15,9 +15,13 @@ use crate::timestamp::to_unix_seconds;
 const MAX_FIELD_COUNT: usize = 32;
 pub(crate) const MAX_FIELD_BYTES: usize = 200;
 
+/// Returns whether a JSON Web Token has a valid signature.
+pub(crate) type TokenVerifier = dyn Fn(&str) -> bool + Send;
+
 /// What is the same for all requests of a partition.
 pub(crate) struct Settings {
     pub(crate) masker: Arc<dyn TextMasker>,
+    pub(crate) verify_token: Box<TokenVerifier>,
     pub(crate) rules: Rules,
     pub(crate) tolerance_seconds: u64,
     pub(crate) has_database: bool,
@@ -32,6 +36,7 @@ impl Settings {
     pub(crate) fn without_masking(config: &CompareConfig) -> Self {
         Self {
             masker: Arc::new(NoMasking),
+            verify_token: Box::new(|_| false),
             rules: Rules::new(&config.rules),
             tolerance_seconds: config.clock_tolerance.as_secs(),
             has_database: true,

@@ -92,7 +92,8 @@ impl RunContext {
             has_message_sink: !run.spec.egress.kafka_clusters.is_empty(),
             has_virtual_clock: run.spec.replay.virtual_clock,
         };
-        let comparator = Comparator::new(&run.spec.compare, Arc::new(masker.clone()), traits);
+        let comparator = Comparator::new(&run.spec.compare, Arc::new(masker.clone()), traits)
+            .with_token_verifier(signer.create_token_verifier());
         Ok(Rc::new(Self {
             name: name.into(),
             decoder: RefCell::new(host.log.create_decoder()?),

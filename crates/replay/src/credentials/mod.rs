@@ -60,6 +60,12 @@ impl TokenSigner {
         self.hmac.configure_service(service);
     }
 
+    /// Returns a function that tells whether `replay.jwt.secret_variable` has signed a JSON Web Token.
+    pub fn create_token_verifier(&self) -> impl Fn(&str) -> bool + use<> {
+        let secret = self.jwt.as_ref().and_then(JwtSigner::get_secret);
+        move |token| secret.as_ref().is_some_and(|(_, secret)| jwt::verify_token(secret, token))
+    }
+
     /// Returns the stubs that serve the JSON Web Key Set.
     pub fn build_stubs(&self) -> impl Iterator<Item = Stub> {
         self.jwt.iter().flat_map(JwtSigner::build_stubs)

@@ -61,13 +61,8 @@ impl SigningKeys {
 
     /// Returns `None` if `algorithm` is not supported.
     pub fn sign(&self, algorithm: &str, message: &[u8]) -> Option<Vec<u8>> {
-        let sign_hmac = |algorithm| {
-            hmac::sign(&hmac::Key::new(algorithm, self.secret.as_bytes()), message).as_ref().into()
-        };
         Some(match algorithm {
-            "HS256" => sign_hmac(hmac::HMAC_SHA256),
-            "HS384" => sign_hmac(hmac::HMAC_SHA384),
-            "HS512" => sign_hmac(hmac::HMAC_SHA512),
+            _ if algorithm.starts_with("HS") => sign_hmac(&self.secret, algorithm, message)?,
             "ES256" => self.ecdsa.sign(&SystemRandom::new(), message).ok()?.as_ref().into(),
             "EdDSA" => self.ed25519.sign(message).as_ref().into(),
             _ => {
@@ -99,6 +94,17 @@ impl SigningKeys {
             });
         json!({ "keys": Vec::from_iter(keys) })
     }
+}
+
+/// Returns `None` if `algorithm` is no HMAC.
+pub(super) fn sign_hmac(secret: &str, algorithm: &str, message: &[u8]) -> Option<Vec<u8>> {
+    let algorithm = match algorithm {
+        "HS256" => hmac::HMAC_SHA256,
+        "HS384" => hmac::HMAC_SHA384,
+        "HS512" => hmac::HMAC_SHA512,
+        _ => return None,
+    };
+    Some(hmac::sign(&hmac::Key::new(algorithm, secret.as_bytes()), message).as_ref().into())
 }
 
 pub(super) fn format_key_id(algorithm: &str) -> String {

@@ -22,7 +22,7 @@ use shadowtee_masking::jwt::{find_jwts, is_erased_signature};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 pub use self::keys::KeyGenerationError;
-use self::keys::{SigningKeys, format_key_id};
+use self::keys::{SigningKeys, format_key_id, sign_hmac};
 use super::ReplayTime;
 use super::refusal::{AssumedSignature, Refusal, SignatureChoice};
 
@@ -213,6 +213,15 @@ impl JwtSigner {
         let text = format!("{message}.{}", BASE64_URL_SAFE_NO_PAD.encode(signature)).into();
         Some(SignedToken { text, expiry, valid_from, accepting_routes: 0 })
     }
+}
+
+/// Whether `token` has the HMAC that `secret` gives.
+pub(super) fn verify_token(secret: &str, token: &str) -> bool {
+    let (message, signature) = token.rsplit_once('.').unwrap_or_default();
+    let header = message.split('.').next().and_then(decode_object).unwrap_or_default();
+    let algorithm = header.get("alg").and_then(Value::as_str).unwrap_or_default();
+    sign_hmac(secret, algorithm, message.as_bytes())
+        .is_some_and(|expected| BASE64_URL_SAFE_NO_PAD.encode(expected) == signature)
 }
 
 /// Shifts the time claims to the service's clock. Returns `exp` before and after the shift.

@@ -190,3 +190,13 @@ fn a_token_that_was_signed_for_a_later_clock_is_not_reused_under_an_earlier_one(
     assert_eq!(get_claims(&replay_token(&signer, &token, 1001, 1061))["iat"], 1060);
     assert_eq!(get_claims(&replay_token(&signer, &token, 1001, 1001))["iat"], 1000);
 }
+
+#[test]
+fn only_a_token_that_the_secret_has_signed_is_verified() {
+    let signer = create_signer();
+    for algorithm in ["HS256", "HS384", "HS512"] {
+        let token = replay_token(&signer, &build_token(algorithm, 2000, "A"), 1500, 1500);
+        assert!(verify_token(&signer.keys.secret, &token), "{algorithm}");
+        assert!(!verify_token("refresh secret", &token), "{algorithm}");
+    }
+}
