@@ -7,5 +7,5 @@
   waits too and stops in time, the verdict is a mismatch instead of `incomplete_recording`.
 - **Cost:** A candidate that starts to read a slow body, which the control holds unread for 200 ms, needs a rule.
 - **Not fixed:** As for RELAY-6, and a body timeout below 200 ms.
-- **Test:** `connectors/removed_body_timeout_matches.py`, and `a_body_timeout_is_unexpired_only_if_production_and_the_response_waited` in
+- **Test:** `connectors/removed_body_timeout_matches.py`, `connectors/unread_stalled_body_matches.py`, and `a_body_timeout_is_unexpired_only_if_production_and_the_response_waited` in
   `crates/replay/src/instance/recorder.rs`.

@@ -26,3 +26,15 @@ pub(crate) fn build_stub_write(call: &Request) -> Effect {
     };
     Effect::Call(ObservedCall { request, answer: CallAnswer::StubbedWrite })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "M15")]
+    fn the_body_of_a_write_without_context_is_compared() {
+        let call = Request { body: "text=sent".into(), ..Request::default() };
+        assert_eq!(build_stub_write(&call).as_call().unwrap().request.body, call.body, "M15");
+    }
+}

@@ -22,6 +22,7 @@ VERSION = os.environ.get("SERVICE_VERSION")
 case = Case(
     settings={"egress.stub": '[{ url = "http://traces.test/spans", body = "{}" }]'},
     policy='[inbound."POST /orders"]',
+    schema="CREATE TABLE orders (id serial PRIMARY KEY);",
     environment={"VARIANT": "control" if IS_CONTROL else VARIANT},
 )
 queued_spans = []

@@ -68,7 +68,9 @@ def get_account(request):
 
 def test_case(cluster):
     for user_id in range(1, USER_COUNT + 1):
-        login = cluster.send_request("login", "POST", "/login", {"user_id": user_id}, session=user_id)
+        login = cluster.send_request(
+            "login", "POST", "/login", {"user_id": user_id}, session=user_id
+        )
         headers = {"authorization": "Bearer " + login.parse_json()["access_token"]}
         cluster.send_request("account", "GET", "/account", headers=headers, session=user_id)
     cluster.replay_traffic("v1")
