@@ -20,6 +20,10 @@ use crate::RefusalReason;
 const CONNECTION_HEADERS: [&str; 5] =
     ["connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade"];
 const FRAME_INTERVAL: Duration = Duration::from_millis(20);
+/// If whole events would be further apart, the large ones are split.
+const MAX_EVENT_INTERVAL: Duration = Duration::from_millis(250);
+/// About one TCP segment. No client can rely on getting a larger event in one read.
+const EVENT_FRAGMENT_BYTES: usize = 1400;
 const GRPC_UNIMPLEMENTED: &[u8] = b"12";
 
 #[derive(Default)]
@@ -106,7 +110,7 @@ pub(super) fn convert_response(
 }
 
 /// Makes the body of `response` arrive in frames at equal intervals, and end after `duration`. Server-sent
-/// events stay whole.
+/// events stay whole, unless they are large and too few to fill `duration`.
 pub(super) fn spread_body(response: &mut http::Response<ResponseBody>, duration: Duration) {
     let data = &response.body().data;
     if duration.is_zero() || data.is_empty() {
@@ -118,7 +122,17 @@ pub(super) fn spread_body(response: &mut http::Response<ResponseBody>, duration:
     let is_boundary = |&end: &usize| {
         !has_events || data[..end].ends_with(b"\n\n") || data[..end].ends_with(b"\n\r\n")
     };
-    let boundaries = (1..data.len()).filter(is_boundary);
+    let event_count = (1..data.len()).filter(is_boundary).count() + 1;
+    let splits_events = duration / event_count as u32 > MAX_EVENT_INTERVAL;
+    let mut previous_end = 0;
+    let boundaries = (1..data.len()).filter(move |&end| {
+        let is_selected =
+            is_boundary(&end) || splits_events && end - previous_end >= EVENT_FRAGMENT_BYTES;
+        if is_selected {
+            previous_end = end;
+        }
+        is_selected
+    });
     // Each frame has the same number of events, so that small ones do not wait for a large one.
     let step = (boundaries.clone().count() + 1).div_ceil(max_frame_count);
     let ends = boundaries.skip(step - 1).step_by(step).chain([data.len()]);
@@ -198,6 +212,19 @@ mod tests {
             assert!(started_at.elapsed() >= duration);
             assert_eq!(Vec::from_iter(frames.iter().map(Bytes::len)), expected);
             assert_eq!(frames.concat(), body.as_bytes());
+        }
+    }
+
+    #[tokio::test]
+    async fn a_large_event_is_split_if_it_would_follow_a_long_pause() {
+        let headers = Headers::from_iter([("content-type", "text/event-stream")]);
+        let body = format!("data: {}\n\n", "a".repeat(2992)).into();
+        let recorded = Response { status: 200, headers, body, ..Response::default() };
+        for (duration_ms, expected) in [(100, &[3000][..]), (300, &[1400, 1400, 200])] {
+            let mut response = convert_response(recorded.clone(), false, None).unwrap();
+            spread_body(&mut response, Duration::from_millis(duration_ms));
+            let lengths: Vec<_> = response.into_body().frame_lengths.unwrap().collect().await;
+            assert_eq!(lengths, expected);
         }
     }
 
