@@ -53,6 +53,7 @@ An empty cell means that no test shows what is open.
 | RELAY-9, in part | Without a control, the content coding of a call or response is not compared. A capture lacks production's. Nor is the compression of a gRPC or Connect call. | `without_a_control_a_newly_compressed_call_is_no_match` |
 | M14, in part | Without a control, nothing tells a revoked token from a forged one, so a removed revocation check matches. | `connectors/removed_revocation_check_matches_without_control.py` |
 | M15, VALUE-4, in part | Not compared: the signature in a call's `authorization` or a key that looks like one, the number of calls that a context-free recording answers, or a stub for a safe method, and calls to either without `baggage` (except the number of writes to a stub that never come between requests), without a control, or with another number of path segments. A replica in `addresses` accepts writes. | `a_wrong_signature_of_a_call_is_no_match`, `the_body_of_a_write_without_context_is_compared`, `a_replica_that_is_listed_in_addresses_refuses_writes` |
+| ROUTE-2, in part | The worker can verify only tokens of `replay.jwt.secret_variable`. A token with a random claim matches if the candidate replaces another key. | `a_change_between_two_unknown_signing_keys_is_a_mismatch` |
 | EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too, or the run has none. | `connectors/late_stream_message_matches_without_control.py` |
 | M12, in part | A request that writes a large object is `unverified_rows`. | `database/large_object_content_is_not_compared.py` |
 
@@ -108,7 +109,7 @@ An empty cell means that no test shows what is open.
 | GROUP-1, in part | By the code, a backend that uses both `NOTIFY` and `pg_notify` on one channel has a call reported twice if it commits during a read. It did not reproduce: in three runs of 300 or 600 such requests from 8 clients, all matched and the gate passed. |  |
 | REVIEW-16, in part | A counter that a timer writes still makes a few requests `nondeterministic`, such as 3 of 150. Above 10%, the gate fails. | `reviews/batched_counter_is_inconclusive.py` |
 | F1 | Without a control or a change log, another actor's write cannot be told from a regression. | `verdicts/staff_write_is_mismatch_without_control.py` |
-| F2, in part | No gap marks a session whose request was dropped before the tee had an agent. | `connectors/drop_before_first_agent_is_mismatch.py` |
+| F2, in part | No gap marks a session whose request was dropped before the tee had an agent, until that agent starts. The cluster cannot tell such a host from a retired one. | `connectors/drop_before_first_agent_is_mismatch.py` |
 | F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. It did not reproduce: a response with 4,096 such choices was inconclusive in three runs. With 16,384, one run did not finish in 240 s. |  |
 | TOKEN-2 | Without a control, a Redis job that finds nothing is an `unowned_write`. Production may have the key, and nothing tells a correct job from a destructive one. | `stores/redis_idle_cleanup_fails_own_version.py` |
 | TOKEN-11 | For a missing Redis key, `LTRIM` is a write and `LPOP` is none. Ignoring `LTRIM` would let a wrong one match. | `stores/redis_empty_batch_is_mismatch.py` |

@@ -95,8 +95,8 @@ fn the_claims_of_a_token_with_a_random_one_are_compared() {
     }
 }
 
-#[test]
-fn a_token_that_only_the_control_signs_validly_is_a_mismatch() {
+/// Only the key `access` is known to the comparator.
+fn check_signing_keys(control_key: &str, candidate_key: &str, expected: &str) {
     use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
     use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
@@ -105,26 +105,33 @@ fn a_token_that_only_the_control_signs_validly_is_a_mismatch() {
         let words = [0, 1, 2, 3].map(|index| hasher.hash_one((index, key, message)).to_le_bytes());
         format!("{message}.{}", BASE64_URL_SAFE_NO_PAD.encode(words.as_flattened()))
     };
-    for (control_key, candidate_key, expected) in [
-        ("access", "access", "match"),
-        ("refresh", "refresh", "match"),
-        ("access", "refresh", "mismatch; body.token.(claims).(verified) changed"),
-    ] {
-        let mut session = Session::new();
-        session.comparator = session.comparator.with_token_verifier(move |token| {
-            sign_message("access", token.rsplit_once('.').unwrap().0) == token
-        });
-        let service = |execution: Execution| {
-            let claims = format!(r#"{{"jti":"{}"}}"#, execution.random.draw_uuid());
-            let parts = [r#"{"alg":"HS256"}"#, &claims].map(|it| BASE64_URL_SAFE_NO_PAD.encode(it));
-            let key = execution.select(control_key, candidate_key);
-            respond_with_text("token", &sign_message(key, &parts.join(".")))
-        };
-        for _ in 0..30 {
-            let description = session.describe_service("POST /a", service);
-            assert!(description.starts_with(expected), "{description}");
-        }
+    let mut session = Session::new();
+    session.comparator = session.comparator.with_token_verifier(move |token| {
+        sign_message("access", token.rsplit_once('.').unwrap().0) == token
+    });
+    let service = |execution: Execution| {
+        let claims = format!(r#"{{"jti":"{}"}}"#, execution.random.draw_uuid());
+        let parts = [r#"{"alg":"HS256"}"#, &claims].map(|it| BASE64_URL_SAFE_NO_PAD.encode(it));
+        let key = execution.select(control_key, candidate_key);
+        respond_with_text("token", &sign_message(key, &parts.join(".")))
+    };
+    for _ in 0..30 {
+        let description = session.describe_service("POST /a", service);
+        assert!(description.starts_with(expected), "unexpected verdict: {description}");
     }
+}
+
+#[test]
+fn a_token_that_only_the_control_signs_validly_is_a_mismatch() {
+    check_signing_keys("access", "access", "match");
+    check_signing_keys("refresh", "refresh", "match");
+    check_signing_keys("access", "refresh", "mismatch; body.token.(claims).(verified) changed");
+}
+
+#[test]
+#[should_panic(expected = "unexpected verdict: match")]
+fn a_change_between_two_unknown_signing_keys_is_a_mismatch() {
+    check_signing_keys("refresh", "other", "mismatch");
 }
 
 #[test]
