@@ -9,7 +9,7 @@ const SETTINGS_ROUTE: &str = "outbound.'POST shop.test/settings/{name}'.keep = [
 
 fn is_call_affected(old_policy: &str, new_policy: &str) -> bool {
     let mut earlier = create_masker(old_policy);
-    let body = br#"{"mode":"surge","xq7_zkw91":"north"}"#;
+    let body = br#"{"mode":"surge","zone_4821937":"north"}"#;
     let exchange =
         build_exchange("POST /settings/prices", &[("content-type", "application/json")], body);
     let call = Capture {
@@ -35,7 +35,7 @@ fn only_a_section_that_can_apply_to_a_call_affects_it() {
         ("outbound.'POST pay.test/charges/{id}'.keep = ['request.amount']", false),
         ("outbound.'GET shop.test/settings/{name}' = {}", false),
         ("outbound.'POST shop.test/settings/prices' = {}", true),
-        ("inbound.'GET /help'.keep = ['response.xq7_zkw91']", true),
+        ("inbound.'GET /help'.keep = ['response.zone_4821937']", true),
         ("shared.keep = ['**.region']", true),
     ] {
         let extended_policy = format!("{SETTINGS_ROUTE}{section}");
