@@ -36,7 +36,7 @@ fn only_a_section_that_can_apply_to_a_call_affects_it() {
         ("outbound.'GET shop.test/settings/{name}' = {}", false),
         ("outbound.'POST shop.test/settings/prices' = {}", true),
         ("inbound.'GET /help'.keep = ['response.zone_4821937']", true),
-        ("shared.keep = ['**.region']", true),
+        ("shared.keep = ['response.region']", true),
     ] {
         let extended_policy = format!("{SETTINGS_ROUTE}{section}");
         assert_eq!(is_call_affected(SETTINGS_ROUTE, &extended_policy), expected, "added {section}");
