@@ -5,6 +5,9 @@ use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
 
+/// The top-level sections whose values can be secrets.
+const SECRET_SECTIONS: &[&str] = &["database", "egress", "service", "signature"];
+
 /// A configuration or policy file that cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -111,13 +114,29 @@ fn remove_unexpected_value(message: &str) -> String {
     }
 }
 
+/// Returns the line of `text` on which `key` has `error`, if it cannot have a secret: it assigns one
+/// word or number, in a section without secrets. An unknown key's string can be a misplaced password.
+fn find_quotable_line<'a>(text: &'a str, key: &str, error: &toml::de::Error) -> Option<&'a str> {
+    let line_start = text.get(..error.span()?.start)?.rfind('\n').map_or(0, |index| index + 1);
+    let line = text[line_start..].lines().next()?.trim();
+    let value = line.split_once('=')?.1.trim();
+    let is_known_key = !error.message().starts_with("unknown field");
+    let word = if is_known_key { value.trim_matches(['"', '\'']) } else { value };
+    let is_word = word.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+    (is_word && !SECRET_SECTIONS.contains(&key.split_once('.')?.0)).then_some(line)
+}
+
 /// Parses `text`, which was read from `path`.
 pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, ConfigError> {
     let deserializer = toml::Deserializer::parse(text)
         .map_err(|error| ConfigError::from_toml_error(path, text, error.span(), error.message()))?;
     serde_path_to_error::deserialize(deserializer).map_err(|error| {
         let message = remove_unexpected_value(error.inner().message());
-        let cause = format!("key `{}`: {message}", error.path());
+        let key = error.path().to_string();
+        let cause = match find_quotable_line(text, &key, error.inner()) {
+            Some(line) => format!("key `{key}` in `{line}`: {message}"),
+            None => format!("key `{key}`: {message}"),
+        };
         ConfigError::from_toml_error(path, text, error.inner().span(), &cause)
     })
 }
