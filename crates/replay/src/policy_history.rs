@@ -1,5 +1,6 @@
 //! Which calls from before a change of the policy are masked as the run's policy would mask them.
 
+use foldhash::HashSet;
 use shadowtee_capture::{Capture, Fingerprint, Timestamp};
 use shadowtee_log::FingerprintPeriod;
 use shadowtee_masking::{Masker, Policy, PolicyChange};
@@ -14,6 +15,8 @@ pub(crate) struct PolicyHistory {
     pub start: Timestamp,
     /// The end of each earlier period, and how the run's policy differs from that period's.
     changes: Vec<(Timestamp, PolicyChange)>,
+    /// The method and route of each unusable call so far. It has superseded the older ones.
+    superseded_routes: HashSet<(String, String)>,
 }
 
 impl PolicyHistory {
@@ -21,7 +24,8 @@ impl PolicyHistory {
     pub async fn fetch(context: &RunContext, periods: &[FingerprintPeriod]) -> Self {
         let mut periods = periods.iter().rev().skip_while(|it| it.range.after > context.run.start);
         let start = periods.next().map(|period| period.range.after).unwrap_or_default();
-        let mut history = Self { start, changes: Vec::new() };
+        let mut history =
+            Self { start, changes: Vec::new(), superseded_routes: HashSet::default() };
         for period in periods.take(MAX_EARLIER_POLICY_COUNT) {
             let Some(change) = fetch_change(context, period.fingerprint).await else { break };
             history.changes.push((history.start, change));
@@ -31,10 +35,15 @@ impl PolicyHistory {
     }
 
     /// Whether no policy since `call` masks it otherwise than the run's. One that does would hide its
-    /// newer recordings.
-    pub fn is_usable(&self, call: &Capture) -> bool {
+    /// newer recordings. Pass the calls newest first: one that precedes an unusable call of its route is refused too.
+    pub fn admit_call(&mut self, call: &Capture) -> bool {
         let mut changes = self.changes.iter().filter(|(end, _)| call.header.timestamp <= *end);
-        !changes.any(|(_, change)| change.affects_call(call))
+        let route = (call.exchange.request.method.clone(), call.route.clone());
+        if changes.any(|(_, change)| change.affects_call(call)) {
+            self.superseded_routes.insert(route);
+            return false;
+        }
+        !self.superseded_routes.contains(&route)
     }
 }
 

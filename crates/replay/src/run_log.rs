@@ -110,30 +110,29 @@ impl RunLog {
     ) -> Result<(), ReplayError> {
         let shard = self.client.get_slot_table().initial_map().get_shard(slot);
         let history = retry_call(async || self.client.get_shard_history(shard).await).await?;
-        let policies = PolicyHistory::fetch(context, &history.fingerprint_periods).await;
+        let mut policies = PolicyHistory::fetch(context, &history.fingerprint_periods).await;
+        let history_start = policies.start;
         // Returns a page, and the end of the preceding one.
         let fetch_page = async |page_end| {
             let mut records = retry_call(async || {
                 self.client.get_context_free_calls(shard, page_end, CONTEXT_FREE_PAGE_SIZE).await
             })
             .await?;
-            records.retain(|record| record.header.timestamp > policies.start);
+            records.retain(|record| record.header.timestamp > history_start);
             let next_end = records.first().map(|it| it.header.timestamp - Duration::from_nanos(1));
             Ok::<_, ReplayError>(next_end.map(|next_end| (records, next_end)))
         };
         let Some((records, older_through)) = fetch_page(through).await? else { return Ok(()) };
-        let decode_usable = |record: &Record| {
-            context.decode_record(record).ok().filter(|call| policies.is_usable(call))
+        let mut decode_usable = |record: &Record| {
+            context.decode_record(record).ok().filter(|call| policies.admit_call(call))
         };
-        records
-            .iter()
-            .filter_map(decode_usable)
-            .for_each(|it| context.add_context_free_recording(it));
+        let recordings = Vec::from_iter(records.iter().rev().filter_map(&mut decode_usable));
+        recordings.into_iter().rev().for_each(|it| context.add_context_free_recording(it));
         let load_older_pages = async {
             let mut page_end = older_through;
             while let Some((records, next_end)) = fetch_page(page_end).await? {
                 let mut store = context.context_free_recordings.borrow_mut();
-                let mut recordings = records.iter().rev().filter_map(decode_usable);
+                let mut recordings = records.iter().rev().filter_map(&mut decode_usable);
                 if !recordings.all(|recording| store.try_add_older(recording.into(), older_through))
                 {
                     break;
