@@ -86,6 +86,7 @@ pub(crate) fn build_job(
 ) -> SessionJob {
     let to_target = |request: &RecordedRequest| SessionTarget {
         has_lane_result: false,
+        may_need_own_rows: false,
         min_wait: Duration::ZERO,
         were_sides_equal: false,
         is_ordered_by_end: false,

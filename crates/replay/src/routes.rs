@@ -143,6 +143,8 @@ pub(crate) struct RouteHistory {
     pub session_replays: Backoff,
     /// The same after it matched in a lane, because its rows differed in the concurrent replay.
     pub row_checks: Backoff,
+    /// Of repeating a session replay's match on the control's writes.
+    pub own_row_trials: Backoff,
     /// Held by the lane that restarts services for it. What that shows usually serves the others too.
     pub restart_lock: std::sync::Arc<tokio::sync::Mutex<()>>,
 }

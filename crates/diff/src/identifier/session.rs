@@ -121,6 +121,17 @@ impl SessionState {
         self.mappings().len()
     }
 
+    /// Gives the candidate the control's value of each identifier.
+    pub fn copy_control_values(&mut self) {
+        let data = self.data_mut();
+        for (mapping, tags) in data.mappings.iter_mut().zip(data.tags.chunks_mut(TAG_LENGTH)) {
+            let control = mapping.get_shadow_value(Side::Control);
+            mapping.text = [mapping.production(), control, control].concat().into();
+            tags[get_column(Side::Candidate)] = tags[get_column(Side::Control)];
+        }
+        data.mapping_bytes = data.mappings.iter().map(|mapping| mapping.text.len()).sum();
+    }
+
     pub(crate) fn data(&self) -> Option<&SessionData> {
         self.0.as_deref()
     }

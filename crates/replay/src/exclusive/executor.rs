@@ -88,6 +88,12 @@ pub(super) struct UndoableSide {
 pub(super) struct SuspendedWrites(Vec<Vec<Option<SavedWrites>>>);
 
 impl SuspendedWrites {
+    fn from_stores<'a>(sides: impl Iterator<Item = &'a Stores>) -> Self {
+        Self(
+            sides.map(|stores| stores.iter().map(Store::save_writes).map(Some).collect()).collect(),
+        )
+    }
+
     pub fn count_rows(&self) -> usize {
         self.0.iter().flatten().flatten().map(|writes| writes.row_count).sum()
     }
@@ -278,10 +284,13 @@ impl Executor {
     }
 
     fn save_writes(&self) -> SuspendedWrites {
-        let sides = self
-            .list_stores()
-            .map(|stores| stores.iter().map(Store::save_writes).map(Some).collect());
-        SuspendedWrites(sides.collect())
+        SuspendedWrites::from_stores(self.list_stores())
+    }
+
+    /// Returns what gives each side the control's writes.
+    pub fn save_control_writes(&self) -> SuspendedWrites {
+        let control = self.list_stores().last();
+        SuspendedWrites::from_stores(self.sides.iter().filter_map(|_| control))
     }
 
     /// Undoes the writes, and returns what restores them.

@@ -9,6 +9,7 @@ mod change_window;
 mod executor;
 mod lane;
 mod omitted_tables;
+mod own_row_trial;
 mod session_job;
 mod session_replay;
 mod state_search;

@@ -33,6 +33,8 @@ pub(crate) struct SessionTarget {
     pub min_wait: Duration,
     pub measuring: Measuring,
     pub has_lane_result: bool,
+    /// Whether its lane's mismatch may be due to the candidate's own rows. A pass can rule that out.
+    pub may_need_own_rows: bool,
     /// Whether the sides did the same in the concurrent replay.
     pub were_sides_equal: bool,
     /// Whether it precedes every request that was answered after it, even one that began earlier.
@@ -174,6 +176,11 @@ impl SessionJob {
         if self.discarded_pass_count == MAX_DISCARDED_PASS_COUNT {
             self.stop_reason = Some(InconclusiveReason::Nondeterministic);
         }
+    }
+
+    /// See [`SessionTarget::may_need_own_rows`].
+    pub fn may_need_own_rows(&self, target_index: usize) -> bool {
+        self.targets[target_index].may_need_own_rows
     }
 
     /// Returns the result of each target.

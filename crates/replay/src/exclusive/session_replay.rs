@@ -10,10 +10,11 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use shadowtee_capture::{CaptureId, GenerationId, SessionId};
 use shadowtee_diff::{Caveat, Observation, Reexecution, RoundLimits, SessionIdentifiers};
-use shadowtee_verdict::InconclusiveReason;
+use shadowtee_verdict::{InconclusiveReason, VerdictKind};
 
 use super::Subject;
 use super::executor::{Execution, Executor, RoundOptions, SuspendedWrites, lacks_response};
+use super::own_row_trial::OwnRowTrial;
 use super::session_job::{Position, SessionJob, Step};
 use crate::ReplayError;
 use crate::context::RunContext;
@@ -66,6 +67,8 @@ struct Sandboxes {
     suspended_row_count: usize,
     /// The session whose rows are in the databases.
     current_session: Option<SessionId>,
+    /// Those of the current pass, each with the index of its target.
+    own_row_trials: Vec<(usize, OwnRowTrial)>,
 }
 
 /// Makes one pass at a time.
@@ -125,10 +128,11 @@ impl SessionReplayer {
             pass.replay_session(&mut sandboxes, job).await?;
             if sandboxes.is_discarded {
                 job.record_discarded_pass();
-                return Ok(None);
+                return Ok::<_, ReplayError>(None);
             }
             job.pass_count += 1;
-            pass.probe_background_jobs(sandboxes, job).await
+            let has_trial = pass.run_own_row_trials(&mut sandboxes, job).await?;
+            Ok(pass.probe_background_jobs(sandboxes, job).await?.filter(|_| !has_trial))
         };
         match Box::pin(result).await {
             Ok(sandboxes) => self.sandboxes.extend(sandboxes.map(|sandboxes| (id, sandboxes))),
@@ -240,6 +244,7 @@ impl Pass<'_> {
             checkpoints: HashMap::default(),
             suspended_row_count: 0,
             current_session: None,
+            own_row_trials: Vec::new(),
         })
     }
 
@@ -309,6 +314,11 @@ impl Pass<'_> {
         let mut executions = None;
         if let Some(subject) = Subject::load(context, self.log, &step.request).await? {
             let options = self.plan_round(&subject, job, steps, sandboxes.input_id);
+            if let Some(index) = step.target_index.filter(|&index| job.may_need_own_rows(index)) {
+                let (executor, identifiers) = (&sandboxes.executors[1], &checkpoint.identifiers[1]);
+                let trial = OwnRowTrial::new(executor, identifiers, options);
+                sandboxes.own_row_trials.push((index, trial));
+            }
             let execute = async |executor: &mut Executor, identifiers: &SessionIdentifiers| {
                 if step.target_index.is_some() {
                     executor.set_sequences(&executor.read_sequences().await?, 0).await?;
@@ -415,6 +425,39 @@ impl Pass<'_> {
             // A target may read what a slower side has yet to do.
             awaits_late_calls: is_before_target && job.pass_count > 0,
         }
+    }
+
+    /// Runs the trials of the targets that have matched. Returns whether that has used up `sandboxes`.
+    async fn run_own_row_trials(
+        &self,
+        sandboxes: &mut Sandboxes,
+        job: &mut SessionJob,
+    ) -> Result<bool, ReplayError> {
+        let (context, mut has_trial) = (self.context, false);
+        for (index, trial) in std::mem::take(&mut sandboxes.own_row_trials) {
+            let is_match = |found: &&Reexecution| {
+                found.get_repetition().is_none()
+                    && found.get_verdict(&context.comparator) == VerdictKind::Match
+            };
+            let Some(result) = job.reexecutions[index].as_ref().filter(is_match) else { continue };
+            let target = &mut job.targets[index];
+            let is_due = |subject: &Subject| {
+                context.routes.borrow_mut().get_mut(subject.route).own_row_trials.try_acquire()
+            };
+            let subject = Subject::load(context, self.log, &target.request).await?;
+            let Some(subject) = subject.filter(is_due) else { continue };
+            has_trial = true;
+            let executor = &mut sandboxes.executors[1];
+            let is_repeated = match trial.repeat_match(context, executor, &subject, result).await {
+                // The candidate's schema may refuse the control's rows.
+                Err(error) if error.is_sandbox_failure() => false,
+                result => result?,
+            };
+            target.may_need_own_rows = !is_repeated;
+            let mut routes = context.routes.borrow_mut();
+            routes.get_mut(subject.route).own_row_trials.record_attempt(is_repeated);
+        }
+        Ok(has_trial)
     }
 
     /// Looks for a background job if a second pass has left an effect of `job` unexplained. Returns

@@ -240,6 +240,7 @@ impl Partition {
                 // Where the concurrent replay lacked production's state, so would a session replay.
                 suspect.lacks_own_rows = session.has_unpatched_rows.get()
                     || session.has_rejected_rows.get() && screened.screening.is_reproduced();
+                suspect.had_patches = session.patches.borrow().list_tables().next().is_some();
                 if let Some(time) = suspect.provisional_commit.take() {
                     session.patches.borrow_mut().remove_commit(time);
                 }

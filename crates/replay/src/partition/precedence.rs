@@ -146,6 +146,16 @@ impl Partition {
         }
     }
 
+    /// Whether the control's writes in a session replay stand for what the lane of `suspect` had of its
+    /// session when it mismatched. A patch may be outdated, which they would not show.
+    pub(super) fn needs_own_row_trial(&self, suspect: &Suspect) -> bool {
+        let is_mismatch = |result| self.get_final_verdict(result) == VerdictKind::Mismatch;
+        self.context.run.spec.control.is_some()
+            && suspect.lacks_own_rows
+            && !(suspect.had_patches || suspect.lacks_own_writes)
+            && suspect.lane_result.as_ref().is_some_and(is_mismatch)
+    }
+
     /// Settles `suspect` after the replay of its session.
     pub(super) fn weigh_session_result(
         &self,
@@ -165,6 +175,9 @@ impl Partition {
         let Some(mut lane_result) = suspect.lane_result.take() else {
             return self.weigh_only_session_result(*suspect, need, result);
         };
+        if suspect.matches_without_own_rows {
+            return self.settle_reexecuted(*suspect, need, lane_result, Stage::PointInTime);
+        }
         let has_unpatched_rows = suspect.lacks_own_rows;
         let lane_verdict = self.get_final_verdict(&lane_result);
         // A match clears the lane's difference only if its state led the control to the same place.

@@ -221,6 +221,7 @@ impl Partition {
                 min_wait: self.plan_min_wait(suspect),
                 measuring: self.plan_measuring(suspect),
                 has_lane_result: suspect.lane_result.is_some(),
+                may_need_own_rows: self.needs_own_row_trial(suspect),
             });
             let job = SessionJob::new(&self.context, generation, targets.collect());
             let job_count = &self.session_replays.job_count;
@@ -275,7 +276,11 @@ impl Partition {
         if !pending.job.is_finished() {
             return self.session_replays.schedule_job(pending);
         }
-        for PendingJob { job, suspects, .. } in self.session_replays.finish_job(pending) {
+        for PendingJob { job, mut suspects, .. } in self.session_replays.finish_job(pending) {
+            for (index, (suspect, _)) in suspects.iter_mut().enumerate() {
+                suspect.matches_without_own_rows =
+                    self.needs_own_row_trial(suspect) && !job.may_need_own_rows(index);
+            }
             for ((suspect, need), result) in suspects.into_iter().zip(job.into_results()) {
                 self.weigh_session_result(suspect, need, result);
             }

@@ -41,6 +41,10 @@ pub(super) struct Suspect {
     pub first_lane_result: Option<Box<LaneResult>>,
     /// Whether its lane may have lacked a row that the candidate wrote for those requests.
     pub lacks_own_rows: bool,
+    /// Whether its lane had other such rows, as patches.
+    pub had_patches: bool,
+    /// Whether its session replay also matched on the control's writes.
+    pub matches_without_own_rows: bool,
 }
 
 /// Why a request is executed again.
@@ -67,6 +71,8 @@ impl Suspect {
             lacks_own_writes: false,
             first_lane_result: None,
             lacks_own_rows: false,
+            had_patches: false,
+            matches_without_own_rows: false,
         }
     }
 
