@@ -25,6 +25,8 @@ pub(crate) struct Session {
     pub patches: RefCell<Patches>,
     /// Whether production's rows and `patches` may lack something that the candidate wrote.
     pub has_unpatched_rows: Cell<bool>,
+    /// Whether that is so because a write was over budget.
+    pub has_skipped_write: Cell<bool>,
     /// The same for a row that is a mismatch already, so that the gate has failed.
     pub has_rejected_rows: Cell<bool>,
     /// Whether no lane has reproduced one of its requests to a route whose writes need patches.

@@ -3,7 +3,8 @@
 use std::collections::{BTreeSet, HashMap};
 
 use serde::Serialize;
-use shadowtee_cluster::RunState;
+use shadowtee_capture::DropReason;
+use shadowtee_cluster::{RunReport, RunState};
 use shadowtee_config::GateConfig;
 use shadowtee_diff::matches_pattern;
 use shadowtee_verdict::{InconclusiveReason, MAX_ROUTE_COUNT, OVERFLOW_KEY, Side};
@@ -47,10 +48,14 @@ impl Check {
 }
 
 impl Gate {
-    pub(crate) fn evaluate(report: &Report, input: ReportInput) -> Self {
+    pub(crate) fn evaluate(report: &Report, results: &RunReport, input: ReportInput) -> Self {
         let refusals = report.refusals.iter().filter(|refusal| refusal.accepted_reason.is_none());
         let mut checks = vec![
-            Check::new("comparisons", check_comparisons(report, input)),
+            Check::new(
+                "comparisons",
+                check_comparisons(report, input)
+                    .or_else(|| check_recordings(report, results, input)),
+            ),
             Check::new("refusals", refusals.clone().map(describe_refusal)),
         ];
         if !report.uncompared_effects.is_empty() {
@@ -180,6 +185,37 @@ fn check_comparisons(report: &Report, input: ReportInput) -> Option<String> {
             unreported.unwrap_or_default()
         )
     })
+}
+
+/// Only a control tells the candidate's extra call from a dropped one, or shows that it omits a dropped one.
+/// Without one, the two counts must.
+fn check_recordings(report: &Report, results: &RunReport, input: ReportInput) -> Option<String> {
+    if input.run.spec.control.is_some() {
+        return None;
+    }
+    // The policy omits those routes on purpose.
+    let undeclared_counts =
+        results.masking_drops.values().map(|drops| drops.get(DropReason::UndeclaredRoute));
+    let dropped_call_count = results.dropped_call_count;
+    let lost_call_count = dropped_call_count.saturating_sub(undeclared_counts.sum());
+    let counts = report.routes.iter().map(|route| &route.inconclusive_reasons);
+    let incomplete_count: u64 =
+        counts.filter_map(|it| it.get(&InconclusiveReason::IncompleteRecording)).sum();
+    let unseen_ratio = lost_call_count.saturating_sub(incomplete_count) as f64
+        / report.ledger.copied.max(1) as f64;
+    let deviation = if incomplete_count > dropped_call_count {
+        "make extra calls"
+    } else if (1.0 - unseen_ratio).max(0.0) < input.compare.gate.min_compared_ratio {
+        "omit calls"
+    } else {
+        return None;
+    };
+    Some(format!(
+        "{} requests are incomplete_recording and {} of production's calls were dropped, so the candidate \
+         may {deviation}; replay the range with a control",
+        format_count(incomplete_count),
+        format_count(dropped_call_count)
+    ))
 }
 
 /// Checks everything but the route's differences.

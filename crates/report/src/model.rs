@@ -235,7 +235,7 @@ impl Report {
             baseline: None,
             gate: Gate::default(),
         };
-        report.gate = Gate::evaluate(&report, input);
+        report.gate = Gate::evaluate(&report, results, input);
         report
     }
 }

@@ -58,6 +58,13 @@ impl Scope<'_> {
     pub(crate) fn remove_production_noise(&self, findings: &mut Findings) {
         let Findings { deviations, generated_terms, element_counts, .. } = findings;
         let profile = self.profile();
+        let mut add_generated_term = |deviation: &Deviation, term: &ChangedTerm| {
+            let hashes = hash_control_value(&deviation.actual, &term.actual, term.is_whole);
+            generated_terms.extend(hashes);
+            if let Some(hash) = hash_element(deviation, &term.actual) {
+                *element_counts.entry(hash).or_default() += 1;
+            }
+        };
         deviations.retain_mut(|deviation| {
             let Some(field) = profile.get_field(self.route, &deviation.field) else { return true };
             // Masking gives production's value other separators, so a token may not be split alike.
@@ -68,19 +75,18 @@ impl Scope<'_> {
                     || (field.has_unaligned_text && term.is_whole)
             };
             if deviation.terms.is_empty() || !deviation.terms.iter().all(is_described) {
+                // The control has drawn its random terms, although another term is not production's.
+                let terms = deviation.terms.iter().filter(|term| is_described(term));
+                for term in terms.filter(|_| field.variation == Some(Variation::Random)) {
+                    add_generated_term(deviation, term);
+                }
                 return true;
             }
             if field.has_unverified_digest && field.variation == Some(Variation::Digest) {
                 deviation.is_unverified_digest = true;
                 return true;
             }
-            for term in &deviation.terms {
-                let hashes = hash_control_value(&deviation.actual, &term.actual, term.is_whole);
-                generated_terms.extend(hashes);
-                if let Some(hash) = hash_element(deviation, &term.actual) {
-                    *element_counts.entry(hash).or_default() += 1;
-                }
-            }
+            deviation.terms.iter().for_each(|term| add_generated_term(deviation, term));
             self.add_noise(deviation.channel, &deviation.field);
             if field.variation == Some(Variation::Digest) {
                 self.add_unconfirmed_field(deviation.channel, &deviation.field);

@@ -158,6 +158,8 @@ pub(crate) struct Environment {
     /// Whether a request has been sent since the last maintenance.
     has_sent_request: Cell<bool>,
     in_flight_count: Cell<usize>,
+    /// When the last call window of the requests so far ends, on the sandboxes' clock.
+    last_window_end: Cell<Timestamp>,
     /// When a side last gave a request no response.
     failed_at: Cell<Option<Instant>>,
     /// When an interceptor was last seen to be stalled.
@@ -193,6 +195,7 @@ impl Environment {
             read_at,
             has_sent_request: Cell::new(false),
             in_flight_count: Cell::new(0),
+            last_window_end: Cell::default(),
             failed_at: Cell::default(),
             stalled_at: Cell::default(),
             resumed_at: Cell::default(),
@@ -201,7 +204,7 @@ impl Environment {
         for (&side, effects) in Side::ALL.iter().zip(startups) {
             for effect in effects {
                 let interval = environment.read_at.get()..Instant::now();
-                environment.add_effect(side, UnownedEffect { effect, recording: None, interval });
+                environment.add_effect(side, UnownedEffect::new(effect, interval));
             }
         }
         Ok(environment)
@@ -235,15 +238,18 @@ impl Environment {
         self.wait_until_ready().await
     }
 
-    /// Stores the services' output, and keeps time passing for a request that waits for it. Call it
-    /// several times a second.
+    /// Stores the services' output, and keeps time passing for a request that waits for it, or whose timer
+    /// may. Call it several times a second.
     pub fn run_maintenance(&self) {
         self.retry_pairing();
-        let is_waiting = !self.has_sent_request.take() && self.in_flight_count.get() > 0;
+        let is_idle = !self.has_sent_request.take();
+        let is_waiting = is_idle && self.in_flight_count.get() > 0;
         for instance in &self.instances {
             instance.run_maintenance();
             if is_waiting {
                 instance.set_clock(instance.read_clock(), None);
+            } else if is_idle && instance.read_clock() < self.last_window_end.get() {
+                instance.set_clock(instance.read_clock(), Some(self.last_window_end.get()));
             }
         }
     }
@@ -282,6 +288,8 @@ impl Environment {
             .iter()
             .for_each(|instance| instance.set_clock(time, Some(time.max(start + lead))));
         self.has_sent_request.set(true);
+        let window_end = capture.header.timestamp + self.context.run.spec.replay.call_window;
+        self.last_window_end.update(|end| end.max(window_end));
     }
 
     /// Sends the request to each side, once, and waits for the responses. `production` is its decoded
@@ -476,7 +484,7 @@ impl Environment {
             let effects = commits.into_iter().chain(instance.take_crash().or(hang));
             let transactions = effects.map(|effect| {
                 let start = if effect.is_crash() { exit_start } else { interval.start };
-                UnownedEffect { effect, recording: None, interval: start..interval.end }
+                UnownedEffect::new(effect, start..interval.end)
             });
             // The keys of paired transactions explain values in the other effects.
             for unowned in transactions.chain(instance.recorder.take_unowned_effects()) {

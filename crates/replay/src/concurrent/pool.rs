@@ -210,7 +210,8 @@ impl EffectPool {
             }));
         let lists = self.windows.find_contenders(&searches, routes);
         let oldest_open = lists.first().and_then(|_| self.windows.find_oldest_timestamp());
-        for ((side, state, effect), contenders) in effects.into_iter().zip(lists) {
+        for ((side, state, effect), mut contenders) in effects.into_iter().zip(lists) {
+            contenders.retain(|_| !effect.unowned.has_closed_owner);
             let active = contenders.iter().filter(|contender| contender.lateness.is_zero());
             let active_routes =
                 BTreeSet::from_iter(active.map(|found| (found.route, found.is_linked)));
@@ -356,11 +357,7 @@ mod tests {
         );
         for &side in Side::ALL {
             let call = ObservedCall { request: Request::default(), answer: CallAnswer::Unanswered };
-            let unowned = UnownedEffect {
-                effect: Effect::Call(call),
-                recording: None,
-                interval: start..start,
-            };
+            let unowned = UnownedEffect::new(Effect::Call(call), start..start);
             pool.add_effect(side, unowned, &mut |_| None);
         }
         pool.windows.record_answer(window, start, Values::default());
@@ -402,7 +399,7 @@ mod tests {
                 let (key, crash) = (Some(key.into()), shadowtee_diff::StoreWrite::from_crash());
                 let effect =
                     Effect::Write(shadowtee_diff::StoreWrite { key, is_no_op, ..crash }.into());
-                let unowned = UnownedEffect { effect, recording: None, interval: start..start };
+                let unowned = UnownedEffect::new(effect, start..start);
                 pool.add_effect(side, unowned, &mut |[left, right]| {
                     (left.effect.as_write() == right.effect.as_write())
                         .then_some(EffectState::Paired)
@@ -421,9 +418,7 @@ mod tests {
                 ..shadowtee_diff::StoreWrite::from_crash()
             };
             let (effect, interval) = (Effect::Write(write.into()), time..time);
-            pool.add_effect(side, UnownedEffect { effect, recording: None, interval }, &mut |_| {
-                None
-            });
+            pool.add_effect(side, UnownedEffect::new(effect, interval), &mut |_| None);
             for elapsed in [PAIRING_DELAY * 12, CALL_WINDOW * 2] {
                 pool.assign_contenders(time + elapsed, Timestamp(0), &Routes::default());
             }
@@ -432,12 +427,30 @@ mod tests {
     }
 
     #[test]
+    fn no_open_request_contends_for_the_call_of_a_closed_one() {
+        let (mut pool, start) = (EffectPool::new(CALL_WINDOW, Rc::default()), Instant::now());
+        let window = pool.windows.open_window(
+            1,
+            SessionId::default(),
+            Timestamp(7)..Timestamp(7),
+            true,
+            start,
+        );
+        let call = ObservedCall { request: Request::default(), answer: CallAnswer::Unanswered };
+        let mut unowned = UnownedEffect::new(Effect::Call(call), start..start);
+        unowned.has_closed_owner = true;
+        pool.add_effect(Side::Candidate, unowned, &mut |_| None);
+        pool.assign_contenders(start + CALL_WINDOW, Timestamp(0), &Routes::default());
+        assert!(pool.windows.close_window(window).is_empty());
+        assert!(!is_summary_empty(pool));
+    }
+
+    #[test]
     fn an_effect_after_the_last_verdict_is_only_a_counterpart() {
         let (mut pool, end) = (EffectPool::new(CALL_WINDOW, Rc::default()), Instant::now());
         let add_call = |pool: &mut EffectPool, side, time| {
             let call = ObservedCall { request: Request::default(), answer: CallAnswer::Unanswered };
-            let unowned =
-                UnownedEffect { effect: Effect::Call(call), recording: None, interval: time..time };
+            let unowned = UnownedEffect::new(Effect::Call(call), time..time);
             pool.add_effect(side, unowned, &mut |_| Some(EffectState::Paired));
         };
         add_call(&mut pool, Side::Candidate, end);
@@ -471,9 +484,7 @@ mod tests {
         let add_call = |pool: &mut EffectPool, side, state| {
             let call = ObservedCall { request: Request::default(), answer: CallAnswer::Unanswered };
             let (effect, interval) = (Effect::Call(call), start..start);
-            pool.add_effect(side, UnownedEffect { effect, recording: None, interval }, &mut |_| {
-                state
-            });
+            pool.add_effect(side, UnownedEffect::new(effect, interval), &mut |_| state);
         };
         for side in [Side::Candidate, Side::Candidate, Side::Control] {
             add_call(&mut pool, side, None);
@@ -501,7 +512,7 @@ mod tests {
         );
         pool.windows.record_answer(window, start, Values::default());
         let effect = Effect::Refusal("pay.test:443".into());
-        let unowned = UnownedEffect { effect, recording: None, interval: start..resumed_at };
+        let unowned = UnownedEffect::new(effect, start..resumed_at);
         pool.add_effect(Side::Candidate, unowned, &mut |_| None);
         for (now, is_complete) in [(resumed_at, false), (resumed_at + PAIRING_DELAY, true)] {
             pool.assign_contenders(now, Timestamp(0), &Routes::default());

@@ -66,6 +66,8 @@ pub(super) struct Execution {
     pub required_wait: Duration,
     /// Whether the sides also executed a write that production refused. Their memory may still have it.
     pub has_accepted_forgery: bool,
+    /// The same, even if that execution ended in an error.
+    pub has_executed_forgery: bool,
 }
 
 /// Whether a side gave no response in `round`. A stalled sandbox looks like a service that hangs, so
@@ -376,15 +378,16 @@ impl Executor {
         let (valid, valid_rank) =
             if is_second_valid { (&second, &second_rank) } else { (&first, &first_rank) };
         let valid_response = valid.round.get_reference().1.outcome.response();
-        let has_accepted_forgery = !valid_rank.is_refused
-            && valid_response.is_some_and(|response| response.status < 400)
-            && !is_safe_method(&capture.exchange.request.method);
+        let has_executed_forgery =
+            !valid_rank.is_refused && !is_safe_method(&capture.exchange.request.method);
+        let has_accepted_forgery =
+            has_executed_forgery && valid_response.is_some_and(|response| response.status < 400);
         if second_rank > first_rank {
-            return Ok(Execution { has_accepted_forgery, ..second });
+            return Ok(Execution { has_accepted_forgery, has_executed_forgery, ..second });
         }
         self.undo_writes().await?;
         self.resume_writes(first_writes).await?;
-        Ok(Execution { has_accepted_forgery, ..first })
+        Ok(Execution { has_accepted_forgery, has_executed_forgery, ..first })
     }
 
     async fn execute_prepared(
@@ -506,7 +509,13 @@ impl Executor {
         let call_window = context.run.spec.replay.call_window;
         let required_wait =
             late_delay.map_or(Duration::ZERO, |delay| add_wait_margin(delay).min(call_window));
-        Ok(Execution { round, caveats, required_wait, has_accepted_forgery: false })
+        Ok(Execution {
+            round,
+            caveats,
+            required_wait,
+            has_accepted_forgery: false,
+            has_executed_forgery: false,
+        })
     }
 }
 

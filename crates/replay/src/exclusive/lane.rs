@@ -521,7 +521,7 @@ impl Lane {
             self.executor.execute_round(subject, SessionIdentifiers::default(), options).await?;
         if let Some(execution) = &execution {
             subject.min_wait.update(|wait| wait.max(execution.required_wait));
-            self.has_stale_memory |= execution.has_accepted_forgery;
+            self.has_stale_memory |= execution.has_executed_forgery;
         }
         Ok(execution)
     }

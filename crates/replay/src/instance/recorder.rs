@@ -246,6 +246,14 @@ pub(crate) struct UnownedEffect {
     pub recording: Option<Rc<Capture>>,
     /// When it happened.
     pub interval: std::ops::Range<Instant>,
+    /// Whether its context names a request whose call window has closed, so that no open one made it.
+    pub has_closed_owner: bool,
+}
+
+impl UnownedEffect {
+    pub fn new(effect: Effect, interval: std::ops::Range<Instant>) -> Self {
+        Self { effect, recording: None, interval, has_closed_owner: false }
+    }
 }
 
 #[derive(Default)]
@@ -279,10 +287,22 @@ impl RecorderState {
         }
     }
 
-    fn add_unowned_effect(&mut self, effect: Effect, recording: Option<Rc<Capture>>) {
+    fn add_unowned_effect(
+        &mut self,
+        effect: Effect,
+        recording: Option<Rc<Capture>>,
+        context: Option<CallContext>,
+    ) {
         if self.unowned_effects.len() < MAX_UNOWNED_COUNT {
             let now = Instant::now();
-            self.unowned_effects.push(UnownedEffect { effect, recording, interval: now..now });
+            let has_closed_owner =
+                context.is_some_and(|it| !self.open_requests.contains_key(&it.parent));
+            self.unowned_effects.push(UnownedEffect {
+                effect,
+                recording,
+                interval: now..now,
+                has_closed_owner,
+            });
         }
     }
 
@@ -292,7 +312,7 @@ impl RecorderState {
                 owner.refused_connections.push(destination);
             }
             Some(_) => {}
-            None => self.add_unowned_effect(Effect::Refusal(destination), None),
+            None => self.add_unowned_effect(Effect::Refusal(destination), None, None),
         }
     }
 }
@@ -389,7 +409,7 @@ impl EffectRecorder {
         if state.unowned_write_bytes <= MAX_WRITE_BYTES
             && state.unowned_effects.len() < MAX_UNOWNED_COUNT
         {
-            state.add_unowned_effect(effect, None);
+            state.add_unowned_effect(effect, None, None);
             return false;
         }
         for label in list_targets(&effect) {
@@ -528,8 +548,11 @@ impl EffectRecorder {
             }
             let answer =
                 recording.as_ref().map_or(CallAnswer::Unanswered, |_| CallAnswer::Recording(0));
-            return state
-                .add_unowned_effect(Effect::Call(ObservedCall { request, answer }), recording);
+            return state.add_unowned_effect(
+                Effect::Call(ObservedCall { request, answer }),
+                recording,
+                context,
+            );
         };
         let index = index
             .or_else(|| {
@@ -634,7 +657,7 @@ impl EffectRecorder {
         }
         match state.get_owner(refusal.context) {
             Some(owner) => owner.add_effect(Effect::Refusal(destination)),
-            None => state.add_unowned_effect(Effect::Refusal(destination), None),
+            None => state.add_unowned_effect(Effect::Refusal(destination), None, None),
         }
     }
 }

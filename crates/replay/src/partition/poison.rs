@@ -99,7 +99,12 @@ impl PoisonDetector {
             return false;
         }
         let poison_request = running_alone.filter(|_| self.check_delay == SLOW_DETECTION_TIME);
-        let side = if let ReplayError::Restart { side, .. } = error { Some(*side) } else { None };
+        let side = match error {
+            ReplayError::Restart { side, .. } | ReplayError::Environment { side, .. } => {
+                Some(*side)
+            }
+            _ => None,
+        };
         self.poison_requests.extend(poison_request.map(|id| (id, side)));
         if poison_request.is_none() && (running_alone.is_some() || !isolated.is_empty()) {
             let recent = isolated.iter().filter(|entry| entry.1.elapsed() < SLOW_DETECTION_TIME);

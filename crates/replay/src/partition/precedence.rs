@@ -46,6 +46,7 @@ impl Partition {
             VerdictKind::Mismatch => {
                 (has_unpatched_rows || suspect.lacks_own_writes)
                     && self.is_unconfirmed_mismatch(&reexecution, screened)
+                    || suspect.lacks_skipped_write()
             }
             // The cause may be what the session left in memory, or in a row that no patch restores.
             VerdictKind::Match => {
@@ -352,6 +353,14 @@ impl Partition {
         mut reexecution: Reexecution,
         stage: Stage,
     ) {
+        // Its differences would be those of a state without the session's own write.
+        if stage == Stage::PointInTime
+            && suspect.lacks_skipped_write()
+            && !suspect.matches_without_own_rows
+            && self.get_final_verdict(&reexecution) != VerdictKind::Match
+        {
+            return self.settle_screened(suspect, Some(InconclusiveReason::Budget));
+        }
         let (comparator, mut screened) = (&self.context.comparator, suspect.screened);
         let mut routes = self.context.routes.borrow_mut();
         screened.contentions.retain(|found| !found.effect.is_one_sided_job(&routes));

@@ -84,6 +84,11 @@ impl Suspect {
         self.keeps_response_order
     }
 
+    /// Whether its lane may have lacked the rows of a write that was over budget.
+    pub fn lacks_skipped_write(&self) -> bool {
+        self.lacks_own_rows && self.screened.session.has_skipped_write.get()
+    }
+
     pub fn get_order(&self) -> Order {
         let ScreenedRequest { request, started_at, sequence, .. } = &self.screened;
         let time = if self.is_ordered_by_end { request.timestamp() } else { *started_at };
@@ -204,6 +209,8 @@ impl Partition {
         if is_suspected || has_other_columns {
             screened.record_missing_patches();
             screened.session.has_unpatched_rows.update(|had_them| had_them || has_other_columns);
+            let is_skipped_write = has_other_columns || screened.may_need_patches();
+            screened.session.has_skipped_write.update(|had_one| had_one || is_skipped_write);
         }
         self.settle_screened(*suspect, need.map(|_| InconclusiveReason::Budget));
         None

@@ -142,6 +142,20 @@ fn one_request_whose_difference_is_unexplained_or_unexamined_fails_the_gate() {
 }
 
 #[test]
+fn without_a_control_the_incomplete_recordings_must_correspond_to_dropped_calls() {
+    use shadowtee_verdict::InconclusiveReason::IncompleteRecording;
+    for (dropped_call_count, is_passing) in [(0, false), (1, true), (5, true), (50, false)] {
+        let mut results = build_results(100);
+        (results.run.spec.control, results.dropped_call_count) = (None, dropped_call_count);
+        let route = results.summary.routes.keys().next().unwrap().clone();
+        let mut comparison = build_comparison(1, &route, Vec::new());
+        comparison.verdict.kind = VerdictKind::Inconclusive(IncompleteRecording);
+        results.summary.add(&comparison);
+        assert_eq!(build_report(&results, "").gate.passed, is_passing, "{dropped_call_count}");
+    }
+}
+
+#[test]
 fn a_refusal_of_either_side_is_shown_in_every_format_and_fails_the_gate() {
     for &side in Side::ALL {
         let mut results = build_results(10);
