@@ -30,14 +30,15 @@ An empty cell means that no test shows what is open.
 | TOKEN-10, in part | A Redis job that finds nothing hides a request's write of the same kind and key template that also finds nothing. | `a_no_op_of_a_job_does_not_explain_a_no_op_on_another_key` |
 | M6 | A tokenized input cannot select its real branch, so a regression there matches. The input is only listed under Untested. | `reports/masked_order_and_prefix.py` |
 | WIRE-3 = AUDIT-12, in part | Only a route's slowest calls are delayed, by three quarters of their latency. A timeout above that matches, as does any for a call below 250 ms, without context or after the response. A body's pauses are not recorded. A removed timeout (RELAY-6) matches without a control or after the response. | `connectors/short_timeout_of_call_without_context_matches.py` |
-| M5 | Only a route's first 256 matches, one more each second and 1% are executed again, and earlier matches are not revised. | `verdicts/unsampled_regression_matches.py` |
+| M5 | Only a route's first 256 matches, one more each second and 1% are executed again, and earlier matches are not revised. Late effects that only a lane can show are sampled too (TALLY-10). | `verdicts/unsampled_regression_matches.py` |
 | AUDIT-6, in part | Lanes omit a table whose changes the migrated schema refuses, so a regression that needs another writer's rows in that table matches. So does any such regression from the change log's end until the next generation. | `core/regression_on_omitted_table_matches.py` |
 | TIMER-5 | A lane declines a request that shares an identifier with an omitted change, and its match stands. | `reviews/request_linked_to_omitted_table_matches.py` |
 | AUDIT-7, in part | A cache that another writer's change has outdated is cleared by the lane's restart. Unless a call shows it, `decide_after_clean_round` (`diff/src/decision.rs`) returns a match. | `core/outdated_cache_in_response_matches.py` |
 | LEDGER-1, in part | A race is not counted in a transaction that refers to a key generated in the sandbox, since the lane has production's key. | `core/race_with_generated_key_passes_gate.py` |
-| LEDGER-7, in part | As WORKLOAD-3, after an accepted difference in rows that is no insert or changed column. | `core/accepted_delete_demotes_mismatch.py` |
+| LEDGER-7, in part | After an accepted difference in rows that no patch expresses, a session replay still clears a lane's mismatch if the session also has patches or uses a store without a change log. | `core/accepted_delete_and_insert_demote_mismatch.py` |
 | RECORD-4, in part | Without a change log, a wrong response that needs another session's write is a counted match within `call_window` after the session's own write, because a race with that write's late work looks the same. | `verdicts/own_write_excuses_wrong_response.py` |
-| WORKLOAD-3 | A write that was over budget sets `has_unpatched_rows`. `weigh_session_result` (`replay/src/partition/precedence.rs`) then prefers the session replay, so a lane's mismatch becomes a match or inconclusive. | `verdicts/skipped_write_demotes_mismatch.py` |
+| TALLY-1, TALLY-2, in part | A dropped call leaves no gap. Without a control, a request that omits it matches, and the gate has only the counts. | `verdicts/dropped_call_without_control.py` |
+| TALLY-9 | A call window does not wait for a paused service, so a late call after the run's end is unseen. | `verdicts/paused_candidate_hides_late_charge.py` |
 | M7 | A candidate that fails at random, or only in a process that has served many requests, is no mismatch. The sign test needs 24 cases, and a control. | `verdicts/warm_process_regression_passes_gate.py` |
 | M8, in part | The sign test counts a row once, so lost updates of fewer than 24 rows pass. | `verdicts/lost_update_of_one_row_passes_gate.py` |
 | AUDIT-3, in part | A job with a period above the probe's 1.5 s is not known as background. A contender that inserts into its table, or that is not compared, explains its wrong write. | `core/insert_excuses_wrong_scheduled_job.py` |
@@ -119,6 +120,7 @@ An empty cell means that no test shows what is open.
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | B7 | Without a change log, nothing supplies a dropped copy's rows, so the rest of its session is `session_gap`. | `promises/known_b7_h1_session_gaps.py` |
+| WORKLOAD-3, in part | After a write that was over budget, a regression that needs another writer's rows is usually `budget`. | `verdicts/skipped_write_demotes_mismatch.py` |
 | B5 | A masked session token has another hash, so no lane reproduces its requests. Session replays are too slow for a live run. | `verdicts/hashed_session_token_is_inconclusive.py` |
 | RESTORE-4, its cost | Randomly sampled writes to a stub make most requests suspects. Without lanes, 600 had not finished after 280 s, and under load some were `budget`. | `core/sampled_stub_calls_fail_gate.py` |
 | B12 | No state reproduces a request with another's commit between its transactions, one more than 60 s behind its lane, or a session of over 8,192 requests. File times and monotonic lifetimes stay real. | `verdicts/commit_between_transactions_is_inconclusive.py` |
@@ -179,10 +181,8 @@ Testers (models) saw these once or read them from the code. None has a script, a
 
 **False matches, or a gate that passes**
 
-- A database crash that only the candidate causes is `unreplayable`, and passes the gate.
 - Any request that fails alone explains every crash that it contends for.
 - A suspect can match in a session replay while the change log stands still.
-- Pausing the candidate for 7 s before a late charge gave a match.
 - Production's 429 or degraded 200 responses feed the lanes' backoff.
 - `remove_dominated` (`replay/src/concurrent/windows.rs`) can remove the owner of an extra row that has a concurrent request's identifiers.
 - A controller that fails during `run stop` may skip the last flush of effects.

@@ -5,6 +5,10 @@
 - **Cause:** No patch expressed the row, so a session replay, which lacks other writers' rows, could overrule every lane of
   the session.
 - **Fix:** A row that only the candidate inserted is a patch too. A lane inserts it, with production's keys, and first
-  advances its sequences past it. **Partly open:** another accepted surplus or missing write still lets the session replay
-  decide.
-- **Test:** `tests/cases/core/accepted_insert_demotes_mismatch.py`
+  advances its sequences past it.
+- **Second fix:** After any other difference in rows, the session replay repeats its match with the control's writes and
+  identifiers on both sides. If it matches again, the lane's mismatch stands. **Partly open:** there is no such trial if the
+  session also has patches, or uses a store without a change log, since the control's writes are then not what the lane had.
+- **Rejected:** Patches for updates and deletes. Trusting restored rows had caused PATCH-2.
+- **Cost:** Each trial restarts the services, and its pass's sandboxes are replaced. Trials that find nothing back off.
+- **Test:** `tests/cases/core/accepted_insert_demotes_mismatch.py`, `tests/cases/core/accepted_delete_demotes_mismatch.py`

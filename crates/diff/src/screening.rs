@@ -93,6 +93,13 @@ impl Screening {
         self.reference.deviations.is_empty()
     }
 
+    /// Whether the reference side had another status than production, or other calls.
+    pub fn has_other_path(&self) -> bool {
+        self.reference.deviations.iter().any(|found| {
+            found.field == "status" || found.channel == Channel::Calls && found.is_structural()
+        })
+    }
+
     /// Returns the only side that sent a stub a value which the control does not send when it is executed
     /// alone, in `round`. Production has no such call.
     pub(crate) fn find_side_with_other_call(

@@ -132,7 +132,7 @@ impl Generations {
         entries.retain(|id, entry| {
             let is_drained = entry.timestamp < newest_ready
                 && Rc::strong_count(&entry.lease) == 1
-                && entry.environment.initialized();
+                && entry.environment.get().is_some_and(|it| it.try_flush_effects());
             if let (true, Some(id)) = (is_drained, id) {
                 tracing::info!("generation {id} has drained");
             }

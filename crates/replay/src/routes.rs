@@ -93,6 +93,8 @@ impl Backoff {
 pub(crate) struct RouteHistory {
     /// How many of its requests have been executed alone.
     pub execution_count: u64,
+    /// How many of those were accepted writes whose path the concurrent replay had not taken.
+    pub unobserved_write_count: u64,
     /// How many of its matches are or have been executed again: without lanes, and in one.
     verification_counts: [u64; 2],
     /// The second of recorded time at which it was last offered a match for a lane.

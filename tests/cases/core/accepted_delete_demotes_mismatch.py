@@ -1,4 +1,4 @@
-"""LEDGER-7: after an accepted extra delete, a lane's mismatch in that session becomes a match.
+"""LEDGER-7: after an accepted extra delete, a lane's mismatch in that session must stand.
 
 Trigger: the candidate's `POST /orders` also deletes the order's cart, which a rule accepts.
 Its `GET /orders/{id}` answers 500 once another writer has assigned a courier.

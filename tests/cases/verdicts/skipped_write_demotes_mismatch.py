@@ -4,10 +4,9 @@ Trigger:  A live run. An order's row differs, and the sandboxes take more than h
           answer it, so it is `budget`. The session then gets a quote that is wrong because of a
           write of staff, and does not depend on that row. `--control` answers the order at once.
 Expected: The quote is a `mismatch`, as its lane shows.
-Actual:   It is a `match`, or inconclusive.
-Cause:    `triage` (crates/replay/src/partition/triage.rs) sets `has_unpatched_rows` for the skipped
-          write. `weigh_session_result` (precedence.rs) then prefers the session replay, which lacks
-          the staff's write.
+Actual:   It is `budget`.
+Cause:    The lane lacks the skipped write, and the run has no time for the session replay that
+          would show that this is irrelevant.
 """
 
 import contextlib

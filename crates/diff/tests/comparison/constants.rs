@@ -24,6 +24,16 @@ fn list_verdicts(request_count: u64, service: impl Fn(Execution, u64) -> Behavio
     Vec::from_iter(verdicts)
 }
 
+#[test]
+fn a_random_term_beside_a_masked_one_is_no_mismatch() {
+    let verdicts = list_verdicts(3, |execution, _| {
+        let initial = if execution.role == Role::Production { "M" } else { "D" };
+        let reference = execution.random.fork(0).draw_text(HEX, 8);
+        respond_with_text("text", &format!("Order {reference} for Ann {initial} is confirmed"))
+    });
+    assert!(verdicts.iter().all(|it| it != "mismatch" && it != "match"), "{verdicts:?}");
+}
+
 fn draw_words(random: Random) -> String {
     let words = ["red", "green", "blue", "amber"];
     let draw_word = |index| words[random.fork(index as u64).draw_below(words.len())];

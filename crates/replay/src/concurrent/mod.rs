@@ -160,6 +160,8 @@ pub(crate) struct Environment {
     in_flight_count: Cell<usize>,
     /// When the last call window of the requests so far ends, on the sandboxes' clock.
     last_window_end: Cell<Timestamp>,
+    /// Until when its effects wait for their counterparts, since it has had no session.
+    flush_deadline: Cell<Option<Instant>>,
     /// When a side last gave a request no response.
     failed_at: Cell<Option<Instant>>,
     /// When an interceptor was last seen to be stalled.
@@ -196,6 +198,7 @@ impl Environment {
             has_sent_request: Cell::new(false),
             in_flight_count: Cell::new(0),
             last_window_end: Cell::default(),
+            flush_deadline: Cell::default(),
             failed_at: Cell::default(),
             stalled_at: Cell::default(),
             resumed_at: Cell::default(),
@@ -275,6 +278,17 @@ impl Environment {
         self.pool.borrow_mut().flush(Instant::now(), self.context.replay_position.get());
     }
 
+    /// As [`Self::flush_effects`], but returns false in place of waiting. Call it while there is no session.
+    pub fn try_flush_effects(&self) -> bool {
+        let (mut pool, now) = (self.pool.borrow_mut(), Instant::now());
+        let deadline = self.flush_deadline.get().or_else(|| pool.end_requests(now)).unwrap_or(now);
+        self.flush_deadline.set(Some(deadline));
+        if deadline <= now {
+            pool.flush(now, self.context.replay_position.get());
+        }
+        deadline <= now
+    }
+
     /// The cursor must stay before this timestamp, until an effect is paired, explained or reported.
     pub fn find_oldest_possible_owner(&self) -> Option<Timestamp> {
         self.pool.borrow_mut().find_oldest_possible_owner()
@@ -326,6 +340,9 @@ impl Environment {
         let (id, route) = (capture.header.id, get_route_key(capture));
         context.decode_uncorrelated_recordings(capture.header.timestamp);
         self.advance_clock(capture);
+        if self.flush_deadline.take().is_some() {
+            self.pool.borrow_mut().ended_at = None;
+        }
         let (timestamp, sent_at) = (capture.header.timestamp, Instant::now());
         let window = self.pool.borrow_mut().windows.open_window(
             route,

@@ -71,7 +71,7 @@ pub(crate) struct EffectPool {
     /// Each unpaired effect that the summary may yet get, with the oldest request that was open then.
     unreported: Vec<(Weak<ContendedEffect>, Timestamp)>,
     /// When the last request was settled.
-    ended_at: Option<Instant>,
+    pub(super) ended_at: Option<Instant>,
 }
 
 /// Returns how the summary counts `effect` if no request has it, or `None` for a refusal.

@@ -119,7 +119,7 @@ impl Partition {
             .try_acquire_lane(screened.request.timestamp(), need == Need::Verification);
         let mut result = None;
         if let Some((mut subject, generation)) = subject.zip(generation).filter(|_| is_allowed) {
-            subject.next_wait.set(self.plan_first_wait(&suspect));
+            subject.next_wait.set(self.plan_lane_wait(&suspect, &subject));
             subject.min_wait.set(self.plan_min_wait(&suspect));
             // Equal calls show that a cache is refreshed only if they are production's.
             subject.were_sides_equal =

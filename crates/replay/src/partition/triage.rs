@@ -9,12 +9,16 @@ use shadowtee_verdict::InconclusiveReason;
 use super::Partition;
 use super::session_queue::Order;
 use crate::concurrent::{Contention, EffectState, ScreenedRequest};
-use crate::exclusive::LaneResult;
+use crate::exclusive::{LaneResult, Subject};
 use crate::intake::RecordedRequest;
 use crate::routes::add_wait_margin;
 
 /// A few executions of each writing route wait this long, to find its late effects.
 const PROBE_WAIT: Duration = Duration::from_millis(250);
+
+fn is_power_of_four(count: u64) -> bool {
+    count.is_power_of_two() && count.ilog2().is_multiple_of(2)
+}
 
 /// A request that waits to be executed again.
 pub(super) struct Suspect {
@@ -232,6 +236,23 @@ impl Partition {
         wait.min(self.context.run.spec.replay.call_window)
     }
 
+    /// As [`Self::plan_first_wait`], for a lane. Only a lane can show the late effects of a path that needs
+    /// other writers' rows.
+    pub(super) fn plan_lane_wait(&self, suspect: &Suspect, subject: &Subject) -> Duration {
+        let (screened, wait) = (&suspect.screened, self.plan_first_wait(suspect));
+        let response = subject.production.capture.exchange.outcome.response();
+        if !(screened.may_write()
+            && screened.screening.has_other_path()
+            && response.is_some_and(|response| response.status < 400))
+        {
+            return wait;
+        }
+        let mut routes = self.context.routes.borrow_mut();
+        let count = &mut routes.get_mut(screened.route).unobserved_write_count;
+        *count += 1;
+        if is_power_of_four(*count) { self.context.run.spec.replay.call_window } else { wait }
+    }
+
     /// Counts an execution of `suspect`, and returns how long the first round waits for late effects.
     pub(super) fn plan_first_wait(&self, suspect: &Suspect) -> Duration {
         let screened = &suspect.screened;
@@ -246,9 +267,7 @@ impl Partition {
         let lateness = plausible.map(|found| found.lateness).max().unwrap_or_default();
         let history = routes.get_mut(screened.route);
         history.execution_count += 1;
-        let count = history.execution_count;
-        let is_probe =
-            screened.may_write() && count.is_power_of_two() && count.ilog2().is_multiple_of(2);
+        let is_probe = screened.may_write() && is_power_of_four(history.execution_count);
         let long_waits = &mut history.long_waits[usize::from(is_likeliest_owner)];
         let wait = match lateness > history.settle_time && long_waits.try_acquire() {
             true => {
