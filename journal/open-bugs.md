@@ -50,6 +50,7 @@ An empty cell means that no test shows what is open.
 | M10, in part | A choice that is fixed for only some requests can be missed, since a field is tested again only after 32 equal values in a row. Requests before a finding stay matches. | `a_choice_that_is_fixed_for_every_other_request_is_found` |
 | VALUE-2, in part | A code from too few values shows only after 22 repeats, or after 24 draws if it is padded with zeros. | `a_code_from_too_few_values_is_found_in_a_short_run` |
 | M13, in part | A run without a control compares no rows, accepts any cookie and any digest of a serial or the time, and finds no mismatch for `idle_timeout` after an untraced gap. | `verdicts/wrong_row_matches_without_control.py`, `without_a_control_a_wrong_row_is_no_match` |
+| ROUTE-5, in part | A random value that is no whole UUID is not related to its copy after a prefix such as `order-`. | `a_random_token_after_a_prefix_must_be_the_one_that_the_response_has` |
 | DELTA-2, in part | A race in a call to a stub is not counted if its value has under 4 characters, and is not in the request or is beside a random value. It looks like a duration. | `a_race_on_a_short_computed_value_in_a_call_to_a_stub_is_counted` |
 | RELAY-9, in part | Without a control, the content coding of a call or response is not compared. A capture lacks production's. Nor is the compression of a gRPC or Connect call. | `without_a_control_a_newly_compressed_call_is_no_match` |
 | M14, in part | Without a control, nothing tells a revoked token from a forged one, so a removed revocation check matches. | `connectors/removed_revocation_check_matches_without_control.py` |
@@ -131,6 +132,7 @@ An empty cell means that no test shows what is open.
 | B9 | A user's disconnect and Envoy's internal redirect are dropped as `aborted`. Envoy's `response_headers_to_add` count as the service's. | `a_field_that_the_route_adds_to_the_response_is_not_copied` |
 | B11, in part | IDs that are taken for cards can collide. Tokens of checksums, and of packed Protocol Buffers fields without descriptors, can be invalid. | `identifiers_that_are_taken_for_cards_stay_distinct` |
 | LEAK-16, in part | Without `+`, landlines outside 15 countries and numbers of 7 digits have another token. Splitting those would leave more digits of every long ID in clear. | `a_landline_number_has_one_token_with_and_without_its_plus` |
+| ROUTE-7 | A 304 is `state` if the client got its `ETag` outside the session, because only that session's tags are rewritten. | `verdicts/conditional_get_is_inconclusive.py` |
 | TOKEN-6 | Without a control, a computed date that equals a tokenized input gives `masking`. It looks like USER-21's wrong date, whose match was worse. | `verdicts/listed_date_fails_without_control.py` |
 | RELAY-11, in part | A placeholder for a secret in a call's query, body or an unknown header gives `masking`. A name such as `key` does not tell a secret from data. | `a_placeholder_for_a_secret_in_the_query_of_a_call_matches` |
 | WEB-10, in part | An example shows a token tokenized again if only the snapshot or another request has it. | `an_example_shows_the_token_that_only_the_snapshot_has` |

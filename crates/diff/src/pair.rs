@@ -26,7 +26,7 @@ use crate::input::Production;
 use crate::profile::Noise;
 use crate::scope::{Scope, insert_field};
 use crate::selector::{is_cleared_boolean, is_field_kept};
-use crate::text::{Term, align_terms, is_separator, join_pieces};
+use crate::text::{Term, align_terms, is_separator, join_pieces, list_value_pairs};
 use crate::timestamp::{Time, parse_unix_time};
 use crate::value::{Decimal, Value};
 use crate::walk::{Delta, Operand, Walker};
@@ -377,8 +377,10 @@ impl<'a> Pair<'a> {
     fn has_other_counterpart(&self, term: &Term) -> bool {
         matches!(self.relation, Relation::Sides)
             && term.reference.len() >= MIN_DISTINCTIVE_LENGTH
-            && (self.check_key(term.reference, term.actual) == Some(false)
-                || self.session.has_other_counterpart(term.reference, term.actual))
+            && list_value_pairs([term.reference, term.actual]).any(|[reference, actual]| {
+                self.check_key(reference, actual) == Some(false)
+                    || self.session.has_other_counterpart(reference, actual)
+            })
     }
 
     fn is_declared_generated(&self, field: &str) -> bool {

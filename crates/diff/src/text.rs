@@ -10,6 +10,20 @@ use shadowtee_masking::{is_symbol, is_uuid};
 use crate::timestamp::Time;
 use crate::value::is_digits;
 
+const UUID_LENGTH: usize = 36;
+
+/// Iterates over the two `terms`, and then over the differing UUIDs inside them, as in `order-UUID`.
+pub(crate) fn list_value_pairs(terms: [&str; 2]) -> impl Iterator<Item = [&str; 2]> {
+    let has_uuid_parts = terms[0].len() == terms[1].len() && terms[0].len() > UUID_LENGTH;
+    let start_count = if has_uuid_parts { terms[0].len() - UUID_LENGTH + 1 } else { 0 };
+    let uuid_pairs = (0..start_count).filter_map(move |start| {
+        let get_uuid =
+            |index: usize| terms[index].get(start..start + UUID_LENGTH).filter(|it| is_uuid(it));
+        Some([get_uuid(0)?, get_uuid(1)?]).filter(|[left, right]| left != right)
+    });
+    std::iter::once(terms).chain(uuid_pairs)
+}
+
 /// A term of the reference, and the different term that the actual side has there.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Term<'t> {

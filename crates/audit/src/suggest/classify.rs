@@ -167,6 +167,11 @@ impl ValueSummary {
         self.value_count > 0 && !self.has_non_code && !self.has_sensitive_value
     }
 
+    /// Whether there are values, and each is a serial or a UUID.
+    pub fn has_only_generated_keys(&self) -> bool {
+        self.value_count > 0 && self.generated_key_count == self.value_count
+    }
+
     /// Whether some value is a number.
     pub fn has_numbers(&self) -> bool {
         self.number_count > 0

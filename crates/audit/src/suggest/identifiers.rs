@@ -50,6 +50,12 @@ impl NamedIdentifiers {
         self.lengths.extend(starts.map(|start| (name[start..].into(), value.len())));
     }
 
+    /// Returns the name of the sampled IDs of users, if there are any.
+    pub fn find_user_identifier(&self) -> Option<&'static str> {
+        let names = ["user_id", "customer_id", "account_id"];
+        names.into_iter().find(|name| self.lengths.iter().any(|(other, _)| other == name))
+    }
+
     /// Whether `segment`, which follows the plural of `noun` in a path, is the key of a record.
     pub fn is_record_key(&self, noun: &str, segment: &str) -> bool {
         let may_be_code = segment.len() >= MIN_CODE_LENGTH

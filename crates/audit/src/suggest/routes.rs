@@ -100,6 +100,13 @@ pub fn draft_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &
     documents.retain(|field| !observed_text_fields.contains(field));
     for (field, values) in summaries {
         draft.add_labels(&field, &values);
+        // A token's subject is the key of its user, and too short to be joined by its values.
+        if field.keys == ["claim", "sub"]
+            && values.has_only_generated_keys()
+            && let Some(name) = draft.identifiers.find_user_identifier()
+        {
+            draft.joins.add_field(&field, &[name.into()]);
+        }
         // Masking erases a cookie's signature, so its payload is no credential.
         if let [root, name, _, ..] = &field.keys[..]
             && root == "cookie"

@@ -13,6 +13,20 @@ const ACTION_WORDS: &[&str] = &[
     "batch", "comments", "count", "current", "export", "login", "logout", "me", "new", "search",
     "settings", "sign_up", "signup",
 ];
+/// Literal segments after `webhooks` or the like.
+const PROVIDER_NAMES: &[&str] = &[
+    "adyen",
+    "braintree",
+    "github",
+    "gitlab",
+    "mailgun",
+    "paddle",
+    "paypal",
+    "sendgrid",
+    "shopify",
+    "stripe",
+    "twilio",
+];
 /// More unknown segments than this after one prefix are the values of a parameter.
 const MAX_LITERAL_SIBLING_COUNT: usize = 12;
 
@@ -75,6 +89,11 @@ pub fn infer_templates(
             let has_many_siblings = index > 1 && unknown_count > MAX_LITERAL_SIBLING_COUNT;
             let is_data = match is_common_segment(segment) {
                 _ if segment.is_empty() || ACTION_WORDS.contains(segment) => false,
+                _ if (parent.ends_with("hooks") || parent == "callbacks")
+                    && PROVIDER_NAMES.contains(segment) =>
+                {
+                    false
+                }
                 // Among slugs, `gift-card` is one too.
                 true => has_many_siblings || (is_collection && unknown_count > 0),
                 false => {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use shadowtee_masking::jwt::find_jwts;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -17,10 +18,20 @@ const SIGNATURE_PARAMETER_PARTS: [&str; 5] = ["digest", "hash", "mac", "response
 const ISSUE_CLAIMS: [&str; 4] = ["exp", "iat", "jti", "nbf"];
 
 fn hash_claims(credential: &str) -> Option<BTreeMap<String, u64>> {
-    let text = decode_jwt_claims(credential[find_jwts(credential).next()?].as_bytes())?;
+    let token = &credential[find_jwts(credential).next()?];
+    let text = decode_jwt_claims(token.as_bytes())?;
     let Value::Object(claims) = decode(Format::Json, &text).ok()? else { return None };
     let claims = claims.iter().filter(|(name, _)| !ISSUE_CLAIMS.contains(&&**name));
-    Some(claims.map(|(name, value)| (format!(".{name}"), value.compute_hash())).collect())
+    let hashes = claims.map(|(name, value)| (format!(".{name}"), value.compute_hash()));
+    Some(hashes.chain(hash_key_parameters(token).unwrap_or_default()).collect())
+}
+
+/// Hashes the parameters of the header of `token` that select the key which verifies it.
+fn hash_key_parameters(token: &str) -> Option<BTreeMap<String, u64>> {
+    let text = BASE64_URL_SAFE_NO_PAD.decode(token.split('.').next()?).ok()?;
+    let Value::Object(parameters) = decode(Format::Json, &text).ok()? else { return None };
+    let parameters = parameters.iter().filter(|(name, _)| matches!(&**name, "alg" | "kid"));
+    Some(parameters.map(|(name, value)| (format!(".({name})"), value.compute_hash())).collect())
 }
 
 /// Returns `None` unless `credential` is a list of `NAME=VALUE` (RFC 9110, section 11.2).

@@ -13,6 +13,15 @@ use crate::value::{Member, Value};
 const CREDENTIAL_SUFFIX: &str = ".(credential)";
 /// It counts other requests too, so it is comparable only where both sides have had the same.
 const REMAINING_PREFIX: &str = "x-ratelimit-remaining";
+/// Unlike other `x-forwarded-` headers, these name the user on whose behalf a call is made.
+const FORWARDED_IDENTITY_HEADERS: &[&str] = &[
+    "x-forwarded-email",
+    "x-forwarded-groups",
+    "x-forwarded-preferred-username",
+    "x-forwarded-roles",
+    "x-forwarded-user",
+    "x-forwarded-user-id",
+];
 /// The header by which the caller marks a side's response in a coding that the request does not accept.
 pub const UNACCEPTED_ENCODING: &str = "unaccepted-content-encoding";
 /// The header in which the caller gives the compression that it has removed from a side's call.
@@ -91,6 +100,7 @@ fn is_incidental(name: &str) -> bool {
     ) || is_tracing_header(name)
         || ((name.starts_with("x-") || name.starts_with('p'))
             && PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+            && !FORWARDED_IDENTITY_HEADERS.contains(&name)
             && !name.starts_with("x-ratelimit-limit")
             && !name.starts_with(REMAINING_PREFIX))
 }

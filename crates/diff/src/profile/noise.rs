@@ -13,6 +13,7 @@ use crate::pair::{
 };
 use crate::round::Round;
 use crate::scope::Scope;
+use crate::text::list_value_pairs;
 use crate::timestamp::Time;
 use crate::value::is_digits;
 
@@ -142,8 +143,10 @@ impl Scope<'_> {
             let unique_terms = (deviation.terms.iter())
                 .filter(|term| term.reference.len() >= min_length && !is_choice);
             // Two values that are equal on one side are equal on the other.
-            for term in unique_terms.clone() {
-                let hashes = [&term.reference, &term.actual].map(|value| xxh3_64(value.as_bytes()));
+            for values in
+                unique_terms.clone().flat_map(|it| list_value_pairs([&it.reference, &it.actual]))
+            {
+                let hashes = values.map(|value| xxh3_64(value.as_bytes()));
                 for (side, [own, other]) in [hashes, [hashes[1], hashes[0]]].into_iter().enumerate()
                 {
                     if *counterparts.entry((side, own)).or_insert(other) != other {

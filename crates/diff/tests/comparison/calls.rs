@@ -309,3 +309,37 @@ fn a_short_value_in_a_call_to_a_stub_counts_as_a_race_only_if_it_is_the_requests
         assert_eq!(session.unreproduced_side, expected, "{body}");
     }
 }
+
+#[test]
+fn a_uuid_after_a_prefix_must_be_the_one_that_the_response_has() {
+    for (candidate_index, expected) in [(0, "match"), (1, "mismatch")] {
+        let mut session = Session::new();
+        for _ in 0..5 {
+            let description = session.describe_service("POST /a", |execution| {
+                let [order_id, reference] = [0, execution.select(0, candidate_index)]
+                    .map(|index| execution.random.fork(index).draw_uuid());
+                respond_with_text("order_id", &order_id)
+                    .with_call(CHARGE, &format!(r#"{{"reference":"order-{reference}"}}"#))
+            });
+            assert!(description.starts_with(expected), "{description}");
+        }
+    }
+}
+
+#[test]
+fn a_forwarded_user_and_the_key_id_of_a_token_are_compared() {
+    // The headers are `{"kid":"a"}` and `{"kid":"b"}`.
+    let tokens = ["eyJraWQiOiJhIn0", "eyJraWQiOiJiIn0"]
+        .map(|header| format!("Bearer {header}.eyJpc3MiOiJzaG9wIn0.c2lnbmF0dXJlc2lnbmF0dXJl"));
+    for (name, [control, candidate], expected) in [
+        ("x-forwarded-user", ["100", "101"], "mismatch"),
+        ("x-forwarded-for", ["192.0.2.1", "192.0.2.2"], "match"),
+        ("authorization", [&tokens[0], &tokens[1]], "mismatch"),
+        ("authorization", [&tokens[0], &tokens[0]], "match"),
+    ] {
+        let sides = [control, control, candidate]
+            .map(|value| respond_ok("{}").with_call(CHARGE, "").with_call_header(name, value));
+        let description = Session::new().describe("POST /a", sides);
+        assert!(description.starts_with(expected), "{name}: {description}");
+    }
+}

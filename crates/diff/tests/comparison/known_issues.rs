@@ -110,3 +110,15 @@ fn a_race_on_a_short_computed_value_in_a_call_to_a_stub_is_counted() {
     });
     assert!(session.unreproduced_side.is_some(), "DELTA-2");
 }
+
+#[test]
+#[should_panic(expected = "ROUTE-5")]
+fn a_random_token_after_a_prefix_must_be_the_one_that_the_response_has() {
+    let description = Session::new().describe_service("POST /a", |execution| {
+        let [order_id, reference] = [0, execution.select(0, 1)]
+            .map(|index| execution.random.fork(index).draw_text(HEX, 32));
+        respond_with_text("order_id", &order_id)
+            .with_call("POST /charges", &format!(r#"{{"reference":"order-{reference}"}}"#))
+    });
+    assert_ne!(description, "match", "ROUTE-5");
+}

@@ -377,3 +377,18 @@ fn a_draft_keeps_no_credential_that_is_a_uuid_in_a_path() {
     let policy = workspace.draft_policy("--har a.har");
     assert_ne!(find_action(&policy, "path.download_id"), Some("keep"), "ROUTE-3");
 }
+
+#[test]
+fn a_draft_keeps_a_subject_that_is_a_users_key_and_the_provider_of_a_webhook() {
+    let workspace = Workspace::create();
+    // The claims are `{"sub":"17"}` and `{"sub":"ann"}`.
+    for (claims, expected) in [("eyJzdWIiOiIxNyJ9", "keep"), ("eyJzdWIiOiJhbm4ifQ", "tokenize")] {
+        let mut entry = build_entry("https://shop.test/webhooks/stripe", &json!({"user_id": 17}));
+        let value = format!("Bearer eyJhbGciOiJIUzI1NiJ9.{claims}.c2lnbmF0dXJlc2lnbmF0dXJl");
+        entry["request"]["headers"] = json!([{"name": "authorization", "value": value}]);
+        workspace.write_har([entry]);
+        let policy = workspace.draft_policy("--har a.har");
+        assert_eq!(find_action(&policy, "claim.sub"), Some(expected), "{policy}");
+        assert!(policy.contains("POST /webhooks/stripe"), "{policy}");
+    }
+}
