@@ -51,6 +51,7 @@ An empty cell means that no test shows what is open.
 | VALUE-2, in part | A code from too few values shows only after 22 repeats, or after 24 draws if it is padded with zeros. | `a_code_from_too_few_values_is_found_in_a_short_run` |
 | M13, in part | A run without a control compares no rows, accepts any cookie and any digest of a serial or the time, and finds no mismatch for `idle_timeout` after an untraced gap. | `verdicts/wrong_row_matches_without_control.py`, `without_a_control_a_wrong_row_is_no_match` |
 | ROUTE-5, in part | A random value that is no whole UUID is not related to its copy after a prefix such as `order-`. | `a_random_token_after_a_prefix_must_be_the_one_that_the_response_has` |
+| ROUTE-6 | Only the format of a value that is derived from a random one is compared, such as a salted hash. | `verdicts/hash_of_wrong_password_matches.py` |
 | DELTA-2, in part | A race in a call to a stub is not counted if its value has under 4 characters, and is not in the request or is beside a random value. It looks like a duration. | `a_race_on_a_short_computed_value_in_a_call_to_a_stub_is_counted` |
 | RELAY-9, in part | Without a control, the content coding of a call or response is not compared. A capture lacks production's. Nor is the compression of a gRPC or Connect call. | `without_a_control_a_newly_compressed_call_is_no_match` |
 | M14, in part | Without a control, nothing tells a revoked token from a forged one, so a removed revocation check matches. | `connectors/removed_revocation_check_matches_without_control.py` |
