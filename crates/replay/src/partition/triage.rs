@@ -15,9 +15,12 @@ use crate::routes::add_wait_margin;
 
 /// A few executions of each writing route wait this long, to find its late effects.
 const PROBE_WAIT: Duration = Duration::from_millis(250);
+/// The same where the concurrent replay has not shown them, until the route has had `FULL_PROBE_COUNT` of those.
+const LANE_PROBE_WAIT: Duration = Duration::from_millis(2500);
+const FULL_PROBE_COUNT: u64 = 256;
 
-fn is_power_of_four(count: u64) -> bool {
-    count.is_power_of_two() && count.ilog2().is_multiple_of(2)
+fn is_power_of(count: u64, base: u64) -> bool {
+    count == base.pow(count.ilog(base))
 }
 
 /// A request that waits to be executed again.
@@ -250,7 +253,12 @@ impl Partition {
         let mut routes = self.context.routes.borrow_mut();
         let count = &mut routes.get_mut(screened.route).unobserved_write_count;
         *count += 1;
-        if is_power_of_four(*count) { self.context.run.spec.replay.call_window } else { wait }
+        let call_window = self.context.run.spec.replay.call_window;
+        match is_power_of(*count, 16) {
+            true if *count >= FULL_PROBE_COUNT => call_window,
+            true => wait.max(LANE_PROBE_WAIT.min(call_window)),
+            false => wait,
+        }
     }
 
     /// Counts an execution of `suspect`, and returns how long the first round waits for late effects.
@@ -267,7 +275,7 @@ impl Partition {
         let lateness = plausible.map(|found| found.lateness).max().unwrap_or_default();
         let history = routes.get_mut(screened.route);
         history.execution_count += 1;
-        let is_probe = screened.may_write() && is_power_of_four(history.execution_count);
+        let is_probe = screened.may_write() && is_power_of(history.execution_count, 4);
         let long_waits = &mut history.long_waits[usize::from(is_likeliest_owner)];
         let wait = match lateness > history.settle_time && long_waits.try_acquire() {
             true => {
