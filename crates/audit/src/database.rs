@@ -1,5 +1,7 @@
 //! Production's schema, with the first rows of each table in memory.
 
+use std::ops::RangeInclusive;
+
 use shadowtee_config::DatabaseConfig;
 use shadowtee_database::SqlContext;
 use shadowtee_masking::{
@@ -32,6 +34,8 @@ pub(crate) struct TableSample {
     pub origin: (usize, QualifiedName),
     /// The values of each column, in the order of `table.columns`.
     pub values: Vec<Vec<Option<String>>>,
+    /// The name of its primary key's column and the range of all its values, if that is one integer.
+    pub key_range: Option<(String, RangeInclusive<i64>)>,
 }
 
 impl DatabaseSample {
@@ -62,9 +66,11 @@ impl DatabaseSample {
             let result = read_values(&mut client, &table, row_count, max_bytes).await;
             let (values, byte_count) = result.describe_sql(format!("sample {}", table.name))?;
             remaining_bytes = remaining_bytes.saturating_sub(byte_count);
+            // The range is optional, so a timeout does not fail the sample.
+            let key_range = read_key_range(&mut client, &table).await.unwrap_or_default();
             let origin = (self.sources.len(), table.name.clone());
             config.name.iter().for_each(|name| qualify_names(name, &mut table));
-            self.tables.push(TableSample { table, origin, values });
+            self.tables.push(TableSample { table, origin, values, key_range });
         }
         self.sources.push(source);
         Ok(())
@@ -123,6 +129,33 @@ async fn read_values(
         }
         fetch_count = ((max_bytes - byte_count) / largest_row_bytes).clamp(1, 2 * fetch_count);
     }
+}
+
+/// Returns the [`TableSample::key_range`] of `table`, from the two ends of its primary key's index.
+async fn read_key_range(
+    client: &mut Client,
+    table: &Table,
+) -> Result<Option<(String, RangeInclusive<i64>)>, tokio_postgres::Error> {
+    let is_integer_key = |column: &&Column| {
+        matches!(column.type_name.as_str(), "integer" | "bigint")
+            && table.constraints.iter().any(|constraint| {
+                matches!(constraint.kind, ConstraintKind::PrimaryKey)
+                    && constraint.columns == [column.name.as_str()]
+            })
+    };
+    let Some(column) = table.columns.iter().find(is_integer_key) else { return Ok(None) };
+    let query = format!(
+        "SELECT pg_catalog.min({0})::pg_catalog.int8, pg_catalog.max({0})::pg_catalog.int8 FROM {1}",
+        quote_identifier(&column.name),
+        table.name.quote(),
+    );
+    let transaction = client.transaction().await?;
+    // A table that inherits from `table` can lack the index.
+    transaction.batch_execute("SET LOCAL statement_timeout = '10s'").await?;
+    let row = transaction.query_one(&query, &[]).await?;
+    transaction.commit().await?;
+    let bounds = Option::<i64>::zip(row.get(0), row.get(1));
+    Ok(bounds.map(|(min_key, max_key)| (column.name.clone(), min_key..=max_key)))
 }
 
 /// Gives `table` and those that it references the names that they have in the policy.

@@ -1,8 +1,8 @@
 //! `policy suggest` and `policy check` on a real schema.
 
-use shadowtee_audit::{DatabaseSample, FindingKind, check_policy, suggest_policy};
+use shadowtee_audit::{DatabaseSample, FindingKind, check_policy, read_har, suggest_policy};
 use shadowtee_config::DatabaseConfig;
-use shadowtee_masking::{Action, ColumnType, Key, Masker, Policy};
+use shadowtee_masking::{Action, ColumnType, Direction, Key, Masker, Policy};
 use shadowtee_testing::assert_contains;
 
 use crate::fixture::find_system_programs;
@@ -166,5 +166,39 @@ async fn a_draft_satisfies_the_constraints_and_keeps_history_but_nothing_persona
     for subject in ["stays_nights_excl", "one_shift", "shifts_slots_check", "events.kind", "`race`"]
     {
         assert!(errors.iter().any(|error| error.contains(subject)), "{subject}: {errors:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_draft_keeps_a_number_in_a_path_that_is_in_the_range_of_its_tables_key() {
+    let production = Production::start(&find_system_programs()).await;
+    for table in ["orders", "shop_category", "shop_orderitem", "gift_cards", "codes"] {
+        let statements = format!(
+            "CREATE TABLE {table} (id bigserial PRIMARY KEY);
+             INSERT INTO {table} VALUES (1), (2), (20000000);"
+        );
+        production.execute(&statements).await;
+    }
+    let source_url = Some(production.format_url("reader"));
+    let config = DatabaseConfig { source_url, ..Default::default() };
+    let database = DatabaseSample::read(&config, 2).await.unwrap();
+    let har_file = tempfile::NamedTempFile::new().unwrap();
+    for (path, expected_template) in [
+        ("posts/149990", "posts/{post_id}"),
+        ("orders/10009990", "orders/{order_id}"),
+        ("categories/10149990", "categories/{categorie_id}"),
+        ("order-items/10149990", "order-items/{order_item_id}"),
+        ("gift-cards/7012345678901234", "gift-cards/{segment2}"),
+        ("gift-cards/70123456", "gift-cards/{segment2}"),
+        ("codes/483920", "codes/{segment2}"),
+        ("postcodes/90210", "postcodes/{segment2}"),
+    ] {
+        let request =
+            serde_json::json!({"method": "GET", "url": format!("https://shop.test/{path}")});
+        let archive = serde_json::json!({"log": {"entries": [{"request": request}]}});
+        std::fs::write(&har_file, archive.to_string()).unwrap();
+        let samples = read_har(har_file.path(), Direction::Inbound).unwrap();
+        let policy = suggest_policy(&samples, Some(&database), &[]).await.unwrap();
+        assert_contains(&policy, expected_template);
     }
 }
