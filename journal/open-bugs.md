@@ -52,7 +52,7 @@ An empty cell means that no test shows what is open.
 | M13, in part | A run without a control compares no rows, accepts any cookie and any digest of a serial or the time, and finds no mismatch for `idle_timeout` after an untraced gap. | `verdicts/wrong_row_matches_without_control.py`, `without_a_control_a_wrong_row_is_no_match` |
 | ROUTE-5, in part | A random value that is no whole UUID is not related to its copy after a prefix such as `order-`. | `a_random_token_after_a_prefix_must_be_the_one_that_the_response_has` |
 | ROUTE-6 | Only the format of a value that is derived from a random one is compared, such as a salted hash. | `verdicts/hash_of_wrong_password_matches.py` |
-| DELTA-2, in part | A race in a call to a stub is not counted if its value has under 4 characters, and is not in the request or is beside a random value. It looks like a duration. | `a_race_on_a_short_computed_value_in_a_call_to_a_stub_is_counted` |
+| DELTA-2 | A race in a call to a stub is not counted if its value has under 4 characters. It looks like a duration or a gauge, and the fix was reverted (ISSUER-3). | `reviews/race_with_short_value_in_stub_call.py`, `a_race_on_a_short_value_in_a_call_to_a_stub_is_counted` |
 | RELAY-9, in part | Without a control, the content coding of a call or response is not compared. A capture lacks production's. Nor is the compression of a gRPC or Connect call. | `without_a_control_a_newly_compressed_call_is_no_match` |
 | M14, in part | Without a control, nothing tells a revoked token from a forged one, so a removed revocation check matches. | `connectors/removed_revocation_check_matches_without_control.py` |
 | M15, VALUE-4, in part | Not compared: the signature in a call's `authorization` or a key that looks like one, the number of calls that a context-free recording answers, or a stub for a safe method, and calls to either without `baggage` (except the number of writes to a stub that never come between requests), without a control, or with another number of path segments. A replica in `addresses` accepts writes. | `a_wrong_signature_of_a_call_is_no_match`, `the_body_of_a_write_without_context_is_compared`, `a_replica_that_is_listed_in_addresses_refuses_writes` |
@@ -111,6 +111,7 @@ An empty cell means that no test shows what is open.
 | REVIEW-14, in part | A duration that changes by less than the rest of the request takes, and by more than it varies, needs a `generated` rule. | `a_duration_may_change_by_less_than_the_rest_of_the_request_takes` |
 | GROUP-1, in part | By the code, a backend that uses both `NOTIFY` and `pg_notify` on one channel has a call reported twice if it commits during a read. It did not reproduce: in three runs of 300 or 600 such requests from 8 clients, all matched and the gate passed. |  |
 | REVIEW-16, in part | A counter that a timer writes still makes a few requests `nondeterministic`, such as 3 of 150. Above 10%, the gate fails. | `reviews/batched_counter_is_inconclusive.py` |
+| ISSUER-4 | A candidate that starts to batch its writes to a stub is a mismatch, since the fix of M15 compares their number. A deferred write looks like an omitted one. | `connectors/telemetry_to_stub_fails_gate.py` |
 | F1 | Without a control or a change log, another actor's write cannot be told from a regression. | `verdicts/staff_write_is_mismatch_without_control.py` |
 | F2, in part | No gap marks a session whose request was dropped before the tee had an agent, until that agent starts. The cluster cannot tell such a host from a retired one. | `connectors/drop_before_first_agent_is_mismatch.py` |
 | F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. It did not reproduce: a response with 4,096 such choices was inconclusive in three runs. With 16,384, one run did not finish in 240 s. |  |

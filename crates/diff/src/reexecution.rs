@@ -331,9 +331,9 @@ impl Reexecution {
                 || found.field.ends_with(SHARED_CALL_SUFFIX)
                 || profile.get_variation(&self.route, &found.field) == Some(Variation::Random)
         };
-        (screening.find_lone_side(is_explained)).or_else(|| {
-            screening.find_side_with_other_call(self.get_deciding_round(), is_explained)
-        })
+        let (_, control) = self.get_deciding_round().get_reference();
+        (screening.find_lone_side(is_explained))
+            .or_else(|| screening.find_side_with_other_call(control, is_explained))
     }
 
     /// Decides again, with what other requests have added to the profile.

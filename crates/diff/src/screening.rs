@@ -1,7 +1,5 @@
 //! The comparison of a request that ran among others. It can show a match, and nothing else.
 
-use std::borrow::Cow;
-
 use shadowtee_capture::{Capture, Request, RowChange, RowOperation};
 use shadowtee_verdict::{
     Channel, Comparison, DifferenceKind, InconclusiveReason, Measurement, Side, Suspect,
@@ -18,7 +16,6 @@ use crate::input::{
 };
 use crate::pair::{Findings, Pair, Relation, TimeTolerance};
 use crate::profile::{Inputs, ReuseCheck, Variation};
-use crate::round::Round;
 use crate::scope::{Notes, Scope};
 
 /// A shorter value occurs in a call by chance.
@@ -100,37 +97,29 @@ impl Screening {
         })
     }
 
-    /// Returns the only side that sent a stub a value which the control does not send when it is executed
-    /// alone, in `round`. Production has no such call.
+    /// Returns the only side that sent a stub a value which the `control` does not send when it is executed
+    /// alone. Production has no such call.
     pub(crate) fn find_side_with_other_call(
         &self,
-        round: &Round,
+        control: &Observation,
         is_explained: impl Fn(&Deviation) -> bool,
     ) -> Option<Side> {
-        let [control_texts, candidate_texts] =
-            [round.get_reference().1, &round.candidate].map(|side| {
-                Vec::from_iter(side.list_calls().flat_map(|call| list_texts(&call.request)))
-            });
-        let input_texts = list_texts(&round.production.capture.exchange.request);
-        // A short value can be a duration, unless the request has it and the sides agree when alone.
-        let is_sent = |value: &str, is_short| match is_short {
-            true => {
-                control_texts == candidate_texts
-                    && has_word(&control_texts, value)
-                    && has_word(&input_texts, value)
-            }
-            false => control_texts.iter().any(|text| text.contains(value)),
+        let is_sent = |value: &String| {
+            control.list_calls().any(|ObservedCall { request, .. }| {
+                request.target.contains(value)
+                    || String::from_utf8_lossy(&request.body).contains(value)
+            })
         };
         let deviations = (self.candidate.deviations.iter())
             .filter(|found| found.field.contains(SHARED_CALL_SUFFIX) && !is_explained(found));
-        let mut sides = deviations.flat_map(|found| &found.terms).filter_map(|term| {
-            let is_short = term.actual.len().min(term.reference.len()) < MIN_SEARCHED_TERM_LENGTH;
-            match [&term.actual, &term.reference].map(|value| is_sent(value, is_short)) {
+        let terms = (deviations.flat_map(|found| &found.terms))
+            .filter(|term| term.actual.len().min(term.reference.len()) >= MIN_SEARCHED_TERM_LENGTH);
+        let mut sides =
+            terms.filter_map(|term| match [&term.actual, &term.reference].map(is_sent) {
                 [false, true] => Some(Side::Candidate),
                 [true, false] => Some(Side::Control),
                 _ => None,
-            }
-        });
+            });
         sides.next().filter(|&first| sides.all(|side| side == first))
     }
 
@@ -183,21 +172,6 @@ impl Screening {
     pub fn copy_measurements(&self, comparison: &mut Comparison) {
         [comparison.production, comparison.candidate, comparison.control] = self.measurements;
     }
-}
-
-fn list_texts(request: &Request) -> [Cow<'_, str>; 2] {
-    [request.target.as_str().into(), String::from_utf8_lossy(&request.body)]
-}
-
-/// Whether `value` occurs in one of `texts` without an adjacent letter or digit.
-fn has_word(texts: &[Cow<str>], value: &str) -> bool {
-    !value.is_empty()
-        && texts.iter().any(|text| {
-            text.match_indices(value).any(|(index, _)| {
-                !text[..index].ends_with(char::is_alphanumeric)
-                    && !text[index + value.len()..].starts_with(char::is_alphanumeric)
-            })
-        })
 }
 
 /// The route, and the fields that deviate from production and between the sides. It has no values.

@@ -295,19 +295,17 @@ fn a_call_with_a_compression_that_the_control_does_not_use_is_a_mismatch() {
 }
 
 #[test]
-fn a_short_value_in_a_call_to_a_stub_counts_as_a_race_only_if_it_is_the_requests() {
-    use shadowtee_verdict::Side;
-    for (body, expected) in [(r#"{"id":117}"#, Some(Side::Candidate)), (r#"{"id":51170}"#, None)] {
-        let mut session = Session::new();
-        session.compare_request(build_request("POST /a", body), &|execution| {
-            if execution.role == Role::Production {
-                return respond_ok("{}");
-            }
-            let value = if execution.is_alone { 117 } else { execution.select(117, 118) };
-            respond_ok("{}").with_call("POST /stub/sms", &format!(r#"{{"value":{value}}}"#))
-        });
-        assert_eq!(session.unreproduced_side, expected, "{body}");
-    }
+fn a_gauge_in_a_call_to_a_stub_is_no_race_although_the_request_has_its_value() {
+    let mut session = Session::new();
+    session.compare_request(build_request("POST /a", r#"{"quantity":1}"#), &|execution| {
+        if execution.role == Role::Production {
+            return respond_ok("{}");
+        }
+        let count = if execution.is_alone { 1 } else { execution.select(1, 3) };
+        respond_ok("{}").with_call("POST /stub/metrics", &format!(r#"{{"in_flight":{count}}}"#))
+    });
+    assert!(!session.is_screened_match);
+    assert_eq!(session.unreproduced_side, None);
 }
 
 #[test]

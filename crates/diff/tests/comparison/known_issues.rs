@@ -99,9 +99,9 @@ fn without_a_control_a_newly_compressed_call_is_no_match() {
 
 #[test]
 #[should_panic(expected = "DELTA-2")]
-fn a_race_on_a_short_computed_value_in_a_call_to_a_stub_is_counted() {
+fn a_race_on_a_short_value_in_a_call_to_a_stub_is_counted() {
     let mut session = Session::new();
-    session.compare_request(build_request("POST /a", ""), &|execution| {
+    session.compare_request(build_request("POST /a", r#"{"total":117}"#), &|execution| {
         if execution.role == Role::Production {
             return respond_ok("{}");
         }
