@@ -112,6 +112,8 @@ An empty cell means that no test shows what is open.
 | GROUP-1, in part | By the code, a backend that uses both `NOTIFY` and `pg_notify` on one channel has a call reported twice if it commits during a read. It did not reproduce: in three runs of 300 or 600 such requests from 8 clients, all matched and the gate passed. |  |
 | REVIEW-16, in part | A counter that a timer writes still makes a few requests `nondeterministic`, such as 3 of 150. Above 10%, the gate fails. | `reviews/batched_counter_is_inconclusive.py` |
 | ISSUER-4 | A candidate that starts to batch its writes to a stub is a mismatch, since the fix of M15 compares their number. A deferred write looks like an omitted one. | `connectors/telemetry_to_stub_fails_gate.py` |
+| TALLY-3, TALLY-5 | Without a control, a dropped repeat of a call is a mismatch, and so is a read of a write from before `sample_ratio` rose. Both fixes let regressions pass, and were undone. | `verdicts/dropped_poll_is_mismatch.py`, `connectors/raised_sample_ratio_leaves_no_gap.py` |
+| WINDOW-2 | A read that needs both another writer's row and an update that only the candidate made is `not_reproduced`. No execution has both. | `reviews/own_row_trial_blames_correct_candidate.py` |
 | F1 | Without a control or a change log, another actor's write cannot be told from a regression. | `verdicts/staff_write_is_mismatch_without_control.py` |
 | F2, in part | No gap marks a session whose request was dropped before the tee had an agent, until that agent starts. The cluster cannot tell such a host from a retired one. | `connectors/drop_before_first_agent_is_mismatch.py` |
 | F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. It did not reproduce: a response with 4,096 such choices was inconclusive in three runs. With 16,384, one run did not finish in 240 s. |  |

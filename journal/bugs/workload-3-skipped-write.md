@@ -5,7 +5,6 @@
   45,044 disclosed reads lacked the session's own value, which breaks P4 (BUDGET-1).
 - **Cause:** No patch has the skipped write. A session replay could overrule the lane, and a mismatch in a field that the concurrent
   replay had shown too was reported with the lane's values.
-- **Fix:** Such a lane's result other than a match counts only if the trial of LEDGER-7 shows that the write is irrelevant. Otherwise the
-  session replay decides, or the verdict is `budget`. **Partly open:** a run that skips writes rarely has time for that trial, so the
-  regression is usually `budget`, which fails the gate.
+- **Fix:** Such a lane can only give a match. Otherwise the session replay decides, with the trial of LEDGER-7, or the verdict
+  is `budget`. **Partly open:** the regression is then no mismatch, although it fails the gate.
 - **Test:** `make fault-test ARGUMENTS="--snapshot-method follow"`, and the expected failure `tests/cases/verdicts/skipped_write_demotes_mismatch.py`

@@ -15,9 +15,7 @@ use crate::deviation::Deviation;
 use crate::differences::ThreeWay;
 use crate::evidence::EvidenceBuilder;
 use crate::identifier::SessionState;
-use crate::input::{
-    CallAnswer, Observation, format_route, get_status, is_safe_method, measure_outcome,
-};
+use crate::input::{CallAnswer, Observation, format_route, get_status, measure_outcome};
 use crate::profile::{Inputs, Variation};
 use crate::round::{Round, RoundResult};
 use crate::scope::Scope;
@@ -669,18 +667,17 @@ impl std::fmt::Display for Reexecution {
 
 impl Round {
     /// Whether the reference side made a call that production may have made too, and whose recording
-    /// was dropped. The exact repeat of a write that had succeeded is none.
+    /// was dropped. The exact repeat of a call that had succeeded is none.
     pub fn has_unrecorded_call(&self) -> bool {
         let (_, side) = self.get_reference();
         side.list_calls().filter(|call| call.answer == CallAnswer::Unanswered).any(|call| {
-            is_safe_method(&call.request.method)
-                || !side.list_calls().any(|earlier| {
-                    let CallAnswer::Recording(index) = earlier.answer else { return false };
-                    (&earlier.request.target, &earlier.request.body)
-                        == (&call.request.target, &call.request.body)
-                        && get_status(&self.production.calls[index].exchange.outcome)
-                            .is_some_and(|status| status < 400)
-                })
+            !side.list_calls().any(|earlier| {
+                let CallAnswer::Recording(index) = earlier.answer else { return false };
+                (&earlier.request.target, &earlier.request.body)
+                    == (&call.request.target, &call.request.body)
+                    && get_status(&self.production.calls[index].exchange.outcome)
+                        .is_some_and(|status| status < 400)
+            })
         })
     }
 }

@@ -439,26 +439,27 @@ impl Comparator {
         let (scope, session) = (Scope::new(&self.settings, "", timestamp), SessionState::default());
         let mut pair = Pair::new(&scope, Relation::Sides, &session);
         (pair.known_keys, pair.time_tolerance) = (Some(&*keys), TimeTolerance::Everywhere);
-        match (control, candidate, recording) {
-            (Effect::Transaction(left), Effect::Transaction(right), _) => {
+        match (control, candidate) {
+            (Effect::Transaction(left), Effect::Transaction(right)) => {
                 // The changes past the size limit are unknown, so they may differ.
                 if left.iter().chain(right).any(|row| row.operation == RowOperation::Omitted) {
                     return None;
                 }
                 pair.compare_rows(left.iter(), right.iter());
             }
-            (Effect::Write(_), Effect::Write(_), _) => {
+            (Effect::Write(_), Effect::Write(_)) => {
                 pair.compare_writes(std::slice::from_ref(control), std::slice::from_ref(candidate));
             }
-            (Effect::Call(left), Effect::Call(right), Some(recording)) => {
+            (Effect::Call(left), Effect::Call(right)) => {
                 let to_effects = |request: &Request| {
                     [Effect::Call(ObservedCall {
                         request: request.clone(),
-                        answer: CallAnswer::Recording(0),
+                        answer: recording
+                            .map_or(CallAnswer::Unanswered, |_| CallAnswer::Recording(0)),
                     })]
                 };
                 let [left, right] = [&left.request, &right.request].map(to_effects);
-                let recordings = std::slice::from_ref(recording);
+                let recordings = recording.map_or(&[][..], std::slice::from_ref);
                 let [left, right] =
                     [&left, &right].map(|effects| Calls { recordings, effects: Some(effects) });
                 pair.compare_calls(left, right);

@@ -198,24 +198,32 @@ fn check_recordings(report: &Report, results: &RunReport, input: ReportInput) ->
         results.masking_drops.values().map(|drops| drops.get(DropReason::UndeclaredRoute));
     let dropped_call_count = results.dropped_call_count;
     let lost_call_count = dropped_call_count.saturating_sub(undeclared_counts.sum());
-    let counts = report.routes.iter().map(|route| &route.inconclusive_reasons);
-    let incomplete_count: u64 =
-        counts.filter_map(|it| it.get(&InconclusiveReason::IncompleteRecording)).sum();
+    let count_incomplete = |route: &RouteReport| {
+        route.inconclusive_reasons.get(&InconclusiveReason::IncompleteRecording).copied()
+    };
+    let incomplete_count: u64 = report.routes.iter().filter_map(count_incomplete).sum();
+    let required_routes =
+        report.routes.iter().filter(|route| !is_optional_route(route, &input.compare.gate));
     let unseen_ratio = lost_call_count.saturating_sub(incomplete_count) as f64
         / report.ledger.copied.max(1) as f64;
-    let deviation = if incomplete_count > dropped_call_count {
-        "make extra calls"
-    } else if (1.0 - unseen_ratio).max(0.0) < input.compare.gate.min_compared_ratio {
-        "omit calls"
-    } else {
-        return None;
-    };
+    let deviation =
+        if required_routes.filter_map(count_incomplete).sum::<u64>() > dropped_call_count {
+            "make extra calls"
+        } else if (1.0 - unseen_ratio).max(0.0) < input.compare.gate.min_compared_ratio {
+            "omit calls"
+        } else {
+            return None;
+        };
     Some(format!(
         "{} requests are incomplete_recording and {} of production's calls were dropped, so the candidate \
          may {deviation}; replay the range with a control",
         format_count(incomplete_count),
         format_count(dropped_call_count)
     ))
+}
+
+fn is_optional_route(route: &RouteReport, config: &GateConfig) -> bool {
+    config.optional_routes.iter().any(|pattern| matches_pattern(pattern, &route.route))
 }
 
 /// Checks everything but the route's differences.
@@ -228,8 +236,7 @@ fn check_route(route: &RouteReport, has_counts: bool, config: &GateConfig) -> Ch
             format_count(route.unreproduced.control)
         ));
     }
-    let is_optional = !has_counts
-        || config.optional_routes.iter().any(|pattern| matches_pattern(pattern, &route.route));
+    let is_optional = !has_counts || is_optional_route(route, config);
     let count_verdicts = |reason| route.inconclusive_reasons.get(&reason).copied();
     if let Some(count) = count_verdicts(InconclusiveReason::NotReproduced) {
         failures.push(format!(

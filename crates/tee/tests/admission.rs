@@ -76,18 +76,6 @@ fn route_filters_and_the_kill_switch_change_without_a_restart() {
 }
 
 #[test]
-fn a_higher_sample_ratio_is_a_gap_if_a_request_was_skipped() {
-    let (tee, reader) = TestAgent::start().start_tee(&build_config(), RING_BYTES);
-    let count_gaps_after = |sample_ratio| {
-        apply_config(&reader, &CaptureConfig { sample_ratio, ..build_config() });
-        reader.count_untraced_drops()
-    };
-    assert_eq!([0.5, 1.0, 0.0].map(count_gaps_after), [0, 0, 0]);
-    assert_eq!(send_request(&tee, "/"), Ineligible(IneligibleReason::Sampling));
-    assert_eq!([1.0, 0.5].map(count_gaps_after), [1, 1]);
-}
-
-#[test]
 fn the_local_kill_switch_works_without_the_agent() {
     let mut agent = TestAgent::start();
     let (tee, reader) = agent.start_tee(&build_config(), RING_BYTES);

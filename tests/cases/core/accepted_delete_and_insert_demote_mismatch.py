@@ -14,6 +14,8 @@ case = Case(
     policy="""
 [inbound."POST /orders"]
 keep = ["request.id"]
+[inbound."POST /carts"]
+keep = ["request.id"]
 [inbound."GET /orders/{id}"]
 keep = ["path.id", "response.id"]
 [table.orders]
@@ -37,7 +39,13 @@ def create_order(request):
     request.execute_sql("INSERT INTO orders VALUES (%s)", order_id)
     if request.is_regressed and os.environ["DELETES_CART"] == "1":
         request.execute_sql("DELETE FROM carts WHERE order_id = %s", order_id)
-        request.execute_sql("INSERT INTO carts VALUES (%s)", order_id + 1000)
+    return {}
+
+
+@case.add_route("POST /carts")
+def create_cart(request):
+    if request.is_regressed:
+        request.execute_sql("INSERT INTO carts VALUES (%s)", request.parse_json()["id"] + 1000)
     return {}
 
 
@@ -55,6 +63,7 @@ def test_case(cluster):
     order_ids = range(70000, 70002)
     for order_id in order_ids:
         cluster.send_request("order", "POST", "/orders", {"id": order_id}, session=order_id)
+        cluster.send_request("cart", "POST", "/carts", {"id": order_id}, session=order_id)
     cluster.execute_sql("UPDATE orders SET courier_id = 4")
     time.sleep(2)
     for order_id in order_ids:

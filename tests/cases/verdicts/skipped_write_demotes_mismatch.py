@@ -5,8 +5,7 @@ Trigger:  A live run. An order's row differs, and the sandboxes take more than h
           write of staff, and does not depend on that row. `--control` answers the order at once.
 Expected: The quote is a `mismatch`, as its lane shows.
 Actual:   It is `budget`.
-Cause:    The lane lacks the skipped write, and the run has no time for the session replay that
-          would show that this is irrelevant.
+Cause:    The lane lacks the skipped write, and a session replay lacks the staff's.
 """
 
 import contextlib

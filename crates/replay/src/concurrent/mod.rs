@@ -542,6 +542,14 @@ impl Environment {
             Side::ALL.iter().for_each(|&side| context.count_refusals(side, destination, 1));
             return Some(EffectState::Paired);
         }
+        // A request's call that production made after `call_window` cannot have a recording.
+        let has_closed_owners = candidate.has_closed_owner && control.has_closed_owner;
+        if candidate.effect.as_call().is_some()
+            && candidate.recording.is_none()
+            && !has_closed_owners
+        {
+            return None;
+        }
         let pairing = context.comparator.pair_effects(
             &mut self.keys.borrow_mut(),
             [&candidate.effect, &control.effect],

@@ -1,7 +1,7 @@
 //! Measures whether a match in a session replay needs what the candidate wrote differently.
 //!
 //! A lane can lack those rows, and a session replay lacks other writers' rows. If the candidate also
-//! matches on the control's writes, the rows that the lane lacks do not explain its mismatch.
+//! matches on the control's writes, that match does not explain the lane's mismatch.
 
 use shadowtee_diff::{Reexecution, SessionIdentifiers};
 

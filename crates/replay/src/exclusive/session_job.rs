@@ -33,7 +33,7 @@ pub(crate) struct SessionTarget {
     pub min_wait: Duration,
     pub measuring: Measuring,
     pub has_lane_result: bool,
-    /// Whether its lane's mismatch may be due to the candidate's own rows. A pass can rule that out.
+    /// Whether it may match only for the candidate's rows that its lane lacked. A pass can rule that out.
     pub may_need_own_rows: bool,
     /// Whether the sides did the same in the concurrent replay.
     pub were_sides_equal: bool,

@@ -176,10 +176,7 @@ impl Partition {
         let Some(mut lane_result) = suspect.lane_result.take() else {
             return self.weigh_only_session_result(*suspect, need, result);
         };
-        if suspect.matches_without_own_rows {
-            return self.settle_reexecuted(*suspect, need, lane_result, Stage::PointInTime);
-        }
-        let has_unpatched_rows = suspect.lacks_own_rows;
+        let has_unpatched_rows = suspect.lacks_own_rows && !suspect.matches_without_own_rows;
         let lane_verdict = self.get_final_verdict(&lane_result);
         // A match clears the lane's difference only if its state led the control to the same place.
         let is_cleared = result.as_ref().is_ok_and(|result| {
@@ -356,7 +353,6 @@ impl Partition {
         // Its differences would be those of a state without the session's own write.
         if stage == Stage::PointInTime
             && suspect.lacks_skipped_write()
-            && !suspect.matches_without_own_rows
             && self.get_final_verdict(&reexecution) != VerdictKind::Match
         {
             return self.settle_screened(suspect, Some(InconclusiveReason::Budget));

@@ -9,13 +9,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::{Duration, SystemTime};
 
-use shadowtee_capture::IneligibleReason;
 use shadowtee_config::{CaptureConfig, SessionKey};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::admission::Rules;
 use super::tee::Shared;
-use crate::counters::TeeCounters;
 use crate::log_event::log_event;
 use crate::{SWAP_REMEDY, TeeOptions, can_swap, handshake, read_monotonic_clock};
 
@@ -68,20 +66,6 @@ pub(super) fn spawn_thread(
     std::thread::Builder::new().name("shadowtee-tee".into()).spawn(run).map(drop)
 }
 
-/// Activates `rules`. If they sample more sessions, those may lack requests, which is an untraced gap.
-fn replace_rules(shared: &Shared, rules: Rules) {
-    let is_ratio_raised =
-        shared.rules.load().as_ref().is_some_and(|old| old.sample_ratio < rules.sample_ratio);
-    let skip_counts = TeeCounters::load(&shared.ring.segment).inbound.ineligible;
-    if is_ratio_raised
-        && rules.session_key.is_some()
-        && skip_counts.contains_key(&IneligibleReason::Sampling)
-    {
-        shared.ring.segment.header().drops.count_untraced();
-    }
-    shared.rules.store(Some(Arc::new(rules)));
-}
-
 impl Control {
     fn poll(&mut self, shared: &Shared) {
         shared.open_copies.evict_copies(&shared.ring, read_monotonic_clock());
@@ -131,13 +115,13 @@ impl Control {
             if let Some(SessionKey::Cookie(_)) = config.session_key {
                 shared.rotations.get_or_init(Default::default);
             }
-            replace_rules(shared, Rules::compile(&config, now)?);
+            shared.rules.store(Some(Arc::new(Rules::compile(&config, now)?)));
             shared.ring.segment.header().applied_config_hash.store(self.config_hash, Release);
             self.config = Some(config);
         } else if let (Some(config), Some(rules)) = (&self.config, shared.rules.load_full())
             && config.get_sample_ratio(now) != rules.sample_ratio
         {
-            replace_rules(shared, Rules::compile(config, now)?);
+            shared.rules.store(Some(Arc::new(Rules::compile(config, now)?)));
         }
         Ok(())
     }
