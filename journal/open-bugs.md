@@ -113,6 +113,7 @@ An empty cell means that no test shows what is open.
 | REVIEW-16, in part | A counter that a timer writes still makes a few requests `nondeterministic`, such as 3 of 150. Above 10%, the gate fails. | `reviews/batched_counter_is_inconclusive.py` |
 | ISSUER-4 | A candidate that starts to batch its writes to a stub is a mismatch, since the fix of M15 compares their number. A deferred write looks like an omitted one. | `connectors/telemetry_to_stub_fails_gate.py` |
 | TALLY-3, TALLY-5 | Without a control, a dropped repeat of a call is a mismatch, and so is a read of a write from before `sample_ratio` rose. Both fixes let regressions pass, and were undone. | `verdicts/dropped_poll_is_mismatch.py`, `connectors/raised_sample_ratio_leaves_no_gap.py` |
+| TALLY-6, in part | Under load, a periodic job can still leave `unowned_rows` at a new generation, probably if one side starts a period earlier. | `verdicts/drained_generation_fails_own_version.py` |
 | WINDOW-2 | A read that needs both another writer's row and an update that only the candidate made is `not_reproduced`. No execution has both. | `reviews/own_row_trial_blames_correct_candidate.py` |
 | F1 | Without a control or a change log, another actor's write cannot be told from a regression. | `verdicts/staff_write_is_mismatch_without_control.py` |
 | F2, in part | No gap marks a session whose request was dropped before the tee had an agent, until that agent starts. The cluster cannot tell such a host from a retired one. | `connectors/drop_before_first_agent_is_mismatch.py` |
@@ -136,6 +137,7 @@ An empty cell means that no test shows what is open.
 | B9 | A user's disconnect and Envoy's internal redirect are dropped as `aborted`. Envoy's `response_headers_to_add` count as the service's. | `a_field_that_the_route_adds_to_the_response_is_not_copied` |
 | B11, in part | IDs that are taken for cards can collide. Tokens of checksums, and of packed Protocol Buffers fields without descriptors, can be invalid. | `identifiers_that_are_taken_for_cards_stay_distinct` |
 | LEAK-16, in part | Without `+`, landlines outside 15 countries and numbers of 7 digits have another token. Splitting those would leave more digits of every long ID in clear. | `a_landline_number_has_one_token_with_and_without_its_plus` |
+| ISSUER-2, in part | A draft tokenizes a path's ID of over 7 digits if no table has the name of its noun, although it keeps that table's key. |  |
 | ROUTE-7 | A 304 is `state` if the client got its `ETag` outside the session, because only that session's tags are rewritten. | `verdicts/conditional_get_is_inconclusive.py` |
 | TOKEN-6 | Without a control, a computed date that equals a tokenized input gives `masking`. It looks like USER-21's wrong date, whose match was worse. | `verdicts/listed_date_fails_without_control.py` |
 | RELAY-11, in part | A placeholder for a secret in a call's query, body or an unknown header gives `masking`. A name such as `key` does not tell a secret from data. | `a_placeholder_for_a_secret_in_the_query_of_a_call_matches` |
@@ -200,6 +202,10 @@ Testers (models) saw these once or read them from the code. None has a script, a
 - Without a control, gaps of the change log may give false mismatches.
 - A session replay that crosses `max_age` loses history.
 - A rollover at `max_age`, or a suspect that precedes its lane's generation, may lose patches.
+- Once in the short accuracy test, at a load average near 250, one rating of the unchanged candidate was a mismatch in its status. Its logs
+  were not kept, and later runs under load did not repeat it. A lane's databases are not replaced between rounds, so one that has diverged would persist.
+- Once, a run without a control had a false mismatch after the snapshot node was killed.
+- Cleared booleans are matched by name across all tables, so an unrelated `0` in a message may fail the gate.
 - Sessions share a sandbox service's state.
 - Once each, under load: `verdicts/random_sample_is_mismatch.py` had 2 false mismatches, and the gate failed in
   `reviews/added_cache_fails_gate_under_concurrency.py`, `core/other_sessions_cache_is_mismatch.py` and `stores/kafka_heartbeat_slows_replay.py`.
@@ -208,6 +214,10 @@ Testers (models) saw these once or read them from the code. None has a script, a
 **Wrong counts, and missing verdicts**
 
 - With random fields and no database, 139 of 175 requests needed a session replay, against 19 on ae52d3d. At volume that may end in `budget`.
+- With unedited drafts, a FastAPI checkout had 36% conclusive verdicts and an Express one 65%, before the fixes of ROUTE-4 and ROUTE-8. Drafts tokenize
+  `express-session`'s column, OAuth's `grant_type` and paging cursors.
+- A correct write 3 s after every response gave about 59% `budget` with `max_lag = "2m"`.
+- Once, at a load average of 259, a partition committed nothing for 255 s.
 - A finished run of 0.1.0 loses its lines about `undeclared_route` drops and unclassified fields.
 
 **Read from the latest fixes, and not run**
@@ -216,5 +226,4 @@ Testers (models) saw these once or read them from the code. None has a script, a
   a route's two waits for a late commit.
 - An unrelated crash of the control may hide the candidate's crash.
 
-**Not tested:** a standby as the source, a failover of production,
-the installed Debian package and the chart.
+**Not tested:** a failover in which the former primary stops answering, the installed Debian package and the chart.
