@@ -9,7 +9,7 @@ use crate::{LogicalDatabase, quote_identifier};
 
 /// How many rows of a table are searched for text and JSON with the word `false`.
 const SAMPLED_ROW_COUNT: usize = 1000;
-/// A value whose stored size is larger is not searched.
+/// A value whose stored size or text is larger is not searched.
 const MAX_VALUE_BYTES: usize = 16 << 10;
 
 impl LogicalDatabase<'_> {
@@ -30,8 +30,9 @@ impl LogicalDatabase<'_> {
                     let query = format!(
                         "SELECT DISTINCT value::text COLLATE \"C\" \
                          FROM (SELECT {} AS value FROM ONLY {relation} LIMIT {SAMPLED_ROW_COUNT}) sample \
-                         WHERE pg_column_size(value) <= {MAX_VALUE_BYTES} \
-                           AND value::text COLLATE \"C\" ILIKE '%false%'",
+                         WHERE CASE WHEN pg_column_size(value) > {MAX_VALUE_BYTES} THEN false \
+                                    WHEN octet_length(value::text) > {MAX_VALUE_BYTES} THEN false \
+                                    ELSE value::text COLLATE \"C\" ILIKE '%false%' END",
                         quote_identifier(&name)
                     );
                     let rows = client.query_typed(&query, &[]).await.describe_sql(action)?;

@@ -22,7 +22,7 @@ const SOCKET_DIRECTORY: &str = "socket";
 
 /// `database.settings` can override these. An overlay is recomputed after a crash, so it is not
 /// flushed to disk.
-const DEFAULT_SETTINGS: [(&str, &str); 12] = [
+const DEFAULT_SETTINGS: [(&str, &str); 13] = [
     // A write through FUSE waits for two wake-ups, which should not be in a service's transaction.
     ("bgwriter_delay", "10ms"),
     ("bgwriter_lru_maxpages", "1000"),
@@ -34,6 +34,8 @@ const DEFAULT_SETTINGS: [(&str, &str); 12] = [
     ("max_connections", "500"),
     ("max_wal_size", "512MB"),
     ("shared_buffers", "256MB"),
+    // Otherwise the rows of an unordered `LIMIT` depend on where an earlier scan of the table stopped.
+    ("synchronize_seqscans", "off"),
     // Recycled segments of a migration would be copied for every overlay of its image.
     ("wal_init_zero", "off"),
     ("wal_recycle", "off"),

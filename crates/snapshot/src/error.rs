@@ -34,6 +34,11 @@ pub enum SnapshotError {
     /// A read that locks production's tables was given up, for this reason.
     #[error("cannot read production without blocking it: {0}")]
     Lock(String),
+    /// The only session that could read a standby's transaction snapshot has ended, with this error.
+    #[error(
+        "the standby ended the snapshot's session, as a lock conflict with DDL or VACUUM does: {0}"
+    )]
+    SessionEnded(String),
     /// The cluster's clock is unavailable.
     #[error("cannot read the cluster time: {0}")]
     Clock(String),

@@ -12,6 +12,7 @@ mod commands;
 mod conformance;
 mod divergence;
 mod equal_inputs;
+mod false_values;
 mod fetch;
 mod fixture;
 mod follower;

@@ -5,6 +5,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::fixture::*;
 use crate::production::Production;
+use crate::production_conflicts::CONFLICT_SCHEMA;
 
 const SCHEMA: &str = "SET ROLE app;
     CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE accounts (id int PRIMARY KEY, balance int);
@@ -100,4 +101,31 @@ async fn the_follower_reloads_after_a_switchover_that_leaves_the_former_primary_
     let _standby = generator.follow_during(promote_standby).await;
     let shadow = fixture.start_shadow_on(&generator.create_snapshot().await.unwrap()).await;
     assert_eq!(shadow.query(STATE_QUERY).await, "{1}|500");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_from_a_busy_standby_is_repeated_after_a_lock_conflict() {
+    let mut fixture = Fixture::create(CONFLICT_SCHEMA, KEEP_ALL_POLICY).await;
+    let standby = fixture.production.start_standby().await;
+    fixture.builder.config.source_url = Some(standby.format_url("reader"));
+    // Only the lock monitor may resolve the conflict.
+    standby.set_parameter("max_standby_streaming_delay", "-1").await;
+    standby.set_parameter("deadlock_timeout", "1h").await;
+    let migration = fixture.production.connect().await;
+    migration.batch_execute("BEGIN; INSERT INTO orders VALUES (1); LOCK orders").await.unwrap();
+    fixture.production.execute("INSERT INTO customers VALUES (1)").await;
+    wait_for_replay(&fixture.production, &standby).await;
+    let migrate = async {
+        let client = standby.connect().await;
+        wait_until_ok(async || {
+            let query = "SELECT DISTINCT relation::regclass FROM pg_locks WHERE NOT granted";
+            let relation = query_text(&client, query).await;
+            (relation == "orders").then_some(()).ok_or(relation)
+        })
+        .await;
+        migration.batch_execute("LOCK customers; COMMIT").await.unwrap();
+    };
+    let shadow = tokio::join!(fixture.start_shadow(), migrate).0;
+    // The first transaction snapshot did not have the order.
+    assert_eq!(shadow.query("SELECT count(*) FROM sales").await, "1");
 }

@@ -37,6 +37,9 @@ use crate::schema::{DatabaseSchema, Table, list_unenforced_constraints, read_maj
 use crate::source::LockMonitor;
 use crate::{Phase, Progress, Source};
 
+/// How often a snapshot is started if each attempt fails with [`SnapshotError::SessionEnded`].
+const MAX_ATTEMPT_COUNT: u32 = 3;
+
 /// Returns the current cluster time, or the reason why it cannot.
 pub type ClusterClock =
     Arc<dyn Fn() -> BoxFuture<'static, Result<Timestamp, String>> + Send + Sync>;
@@ -93,6 +96,23 @@ impl SnapshotBuilder {
     /// Builds a snapshot and adds it to the store. If it fails, is cancelled or is killed, the store
     /// gains nothing.
     pub async fn create_snapshot(&self) -> Result<Snapshot> {
+        let mut attempt_count = 1;
+        loop {
+            match Box::pin(self.try_create_snapshot()).await {
+                Err(error @ SnapshotError::SessionEnded(_))
+                    if attempt_count < MAX_ATTEMPT_COUNT =>
+                {
+                    attempt_count += 1;
+                    tracing::warn!(
+                        "starting attempt {attempt_count} of {MAX_ATTEMPT_COUNT}: {error}"
+                    );
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn try_create_snapshot(&self) -> Result<Snapshot> {
         self.progress.update(|report| *report = Default::default());
         let store = self.store.clone();
         let partial = run_blocking(move || store.create_partial()).await?;
@@ -156,24 +176,28 @@ impl SnapshotBuilder {
     ) -> Result<LoadedCluster> {
         // Read after the snapshot was taken, so a request that starts later has no write in it.
         let timestamp = self.read_clock().await?;
-        let (schema, mut globals, archive) = tokio::try_join!(
-            DatabaseSchema::read(&view.client),
-            Globals::read(&view),
-            SchemaArchive::dump(&view, &target.programs, &self.masker),
-        )?;
-        let tables = select_tables(&self.config, &schema)?;
-        let chunks = rows::plan_chunks(self, &view, &schema, &tables, &target).await?;
-        let all_tables = Vec::from_iter(&schema.tables);
-        let unenforced =
-            list_unenforced_constraints(&view.client, &all_tables, &self.masker).await?;
-        globals.remove_missing_locales(&target).await?;
-        globals.create_database(&target).await?;
-        let archive = archive.restore_definitions(&target, &globals, &unenforced).await?;
-        target.create_placeholders(&unenforced, |it| &it.constraint_statement).await?;
-        target.prepare_tables().await?;
+        let load = Box::pin(async {
+            let (schema, mut globals, archive) = tokio::try_join!(
+                DatabaseSchema::read(&view.client),
+                Globals::read(&view),
+                SchemaArchive::dump(&view, &target.programs, &self.masker),
+            )?;
+            let tables = select_tables(&self.config, &schema)?;
+            let chunks = rows::plan_chunks(self, &view, &schema, &tables, &target).await?;
+            let all_tables = Vec::from_iter(&schema.tables);
+            let unenforced =
+                list_unenforced_constraints(&view.client, &all_tables, &self.masker).await?;
+            globals.remove_missing_locales(&target).await?;
+            globals.create_database(&target).await?;
+            let archive = archive.restore_definitions(&target, &globals, &unenforced).await?;
+            target.create_placeholders(&unenforced, |it| &it.constraint_statement).await?;
+            target.prepare_tables().await?;
 
-        self.progress.start_phase(Phase::Rows);
-        rows::copy_chunks(self, &view, &target, chunks).await?;
+            self.progress.start_phase(Phase::Rows);
+            rows::copy_chunks(self, &view, &target, chunks).await?;
+            Ok((globals, archive, unenforced))
+        });
+        let (globals, archive, unenforced) = view.detect_session_end(load).await?;
         // An open snapshot holds back production's vacuum.
         drop(view);
 

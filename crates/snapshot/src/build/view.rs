@@ -6,7 +6,7 @@ use shadowtee_database::{SEARCH_PATH_STATEMENT, SqlContext};
 use tokio_postgres::Client;
 
 use crate::Source;
-use crate::error::Result;
+use crate::error::{Result, SnapshotError};
 use crate::source::LockMonitor;
 
 const BEGIN_STATEMENT: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ";
@@ -57,6 +57,22 @@ impl SourceView {
     /// Whether several sessions can read at once.
     pub(super) fn is_exported(&self) -> bool {
         self.snapshot_name.is_some()
+    }
+
+    /// Awaits `read`. Its error becomes [`SnapshotError::SessionEnded`] if the snapshot is not exported
+    /// and the session of `client` has ended.
+    pub(super) async fn detect_session_end<T>(
+        &self,
+        read: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let error = match read.await {
+            Ok(output) => return Ok(output),
+            Err(error) => error,
+        };
+        if self.is_exported() || self.client.batch_execute("").await.is_ok() {
+            return Err(error);
+        }
+        Err(SnapshotError::SessionEnded(error.to_string()))
     }
 
     /// Starts a monitor whose sessions can execute the [`ReadStatements`].
