@@ -72,7 +72,9 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="promises-") as scratch_directory:
         os.chmod(scratch_directory, 0o755)
         # Every process ends with the PID namespace.
-        command = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", sys.executable]
+        command = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
+        # As PID 1, the shell reaps the sandboxes' orphans, which would exhaust the process IDs.
+        command += ["bash", "-c", '"$@"; exit', "init", sys.executable]
         command += ["-m", "promises", *sys.argv[1:], "--scratch-directory", scratch_directory]
         subprocess.run(command, check=True)
     sys.exit(subprocess.call([sys.executable, "-m", "promises.check", arguments.output_directory]))
