@@ -97,6 +97,7 @@ An empty cell means that no test shows what is open.
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | B3 | Timestamps of two hosts are ordered only within their clock errors, which grow under overload. | `requests_of_two_hosts_are_ordered_despite_asymmetric_delays` |
+| LANELESS-1, in part | After a write that no lane executed, a mismatch that no session replay shows has production's value in place of the session's own. |  |
 | B4 | The map from a rotated cookie to its session is local to one tee. With several, or after its restart, the new session has a gap and lacks the guest's requests. | `promises/known_b4_cookie_rotation.py` |
 
 ## A correct candidate can fail the gate

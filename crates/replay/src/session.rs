@@ -25,7 +25,9 @@ pub(crate) struct Session {
     pub patches: RefCell<Patches>,
     /// Whether production's rows and `patches` may lack something that the candidate wrote.
     pub has_unpatched_rows: Cell<bool>,
-    /// Whether that is so because a write was over budget.
+    /// Whether that is so because no lane has executed a write.
+    pub has_write_without_lane: Cell<bool>,
+    /// Whether such a write was over budget.
     pub has_skipped_write: Cell<bool>,
     /// The same for a row that is a mismatch already, so that the gate has failed.
     pub has_rejected_rows: Cell<bool>,

@@ -47,6 +47,7 @@ impl Partition {
                 (has_unpatched_rows || suspect.lacks_own_writes)
                     && self.is_unconfirmed_mismatch(&reexecution, screened)
                     || suspect.lacks_skipped_write()
+                    || has_unpatched_rows && screened.session.has_write_without_lane.get()
             }
             // The cause may be what the session left in memory, or in a row that no patch restores.
             VerdictKind::Match => {
@@ -178,6 +179,19 @@ impl Partition {
         };
         let has_unpatched_rows = suspect.lacks_own_rows && !suspect.matches_without_own_rows;
         let lane_verdict = self.get_final_verdict(&lane_result);
+        // The concurrent replay has confirmed the verdict, but only this one has all of the session's values.
+        if lane_verdict == Mismatch && lane_result.is_shown_by(&suspect.screened.screening) {
+            let (result, stage) = match result {
+                Ok(result)
+                    if self.get_final_verdict(&result) == Mismatch
+                        && result.includes_blame_of(&lane_result) =>
+                {
+                    (result, Stage::Session)
+                }
+                _ => (lane_result, Stage::PointInTime),
+            };
+            return self.settle_reexecuted(*suspect, need, result, stage);
+        }
         // A match clears the lane's difference only if its state led the control to the same place.
         let is_cleared = result.as_ref().is_ok_and(|result| {
             lane_verdict == Mismatch
