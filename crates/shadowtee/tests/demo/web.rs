@@ -18,6 +18,7 @@ struct Ui {
 #[tokio::test]
 async fn ui_and_metrics_show_the_run() {
     let mut demo = Demo::start(&["--duration", "3s", "--keep-running"]);
+    demo.wait_for_progress(|progress| progress.contains("Replaying the same captures"));
     demo.wait_for_progress(|progress| progress.contains("Commands:"));
     let config = demo.load_config();
     let controller = &config.controllers["controller-1"];
