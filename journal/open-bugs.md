@@ -37,7 +37,7 @@ An empty cell means that no test shows what is open.
 | LEDGER-1, in part | A race is not counted in a transaction that refers to a key generated in the sandbox, since the lane has production's key. | `core/race_with_generated_key_passes_gate.py` |
 | LEDGER-7, in part | After an accepted difference in rows that no patch expresses, a session replay still clears a lane's mismatch if the session also has patches or uses a store without a change log. | `core/accepted_delete_and_insert_demote_mismatch.py` |
 | RECORD-4, in part | Without a change log, a wrong response that needs another session's write is a counted match within `call_window` after the session's own write, because a race with that write's late work looks the same. | `verdicts/own_write_excuses_wrong_response.py` |
-| TALLY-1, TALLY-2, in part | A dropped call leaves no gap. Without a control, a request that omits it matches, and the gate has only the counts. | `verdicts/dropped_call_without_control.py` |
+| TALLY-1, TALLY-2, in part | A dropped call leaves no gap. Without a control, a request that omits it matches, and the gate has only the counts, and not those of optional routes (FINAL-3). | `verdicts/dropped_call_without_control.py`, `reviews/optional_route_hides_extra_refund.py` |
 | TALLY-9 | A call window does not wait for a paused service, so a late call after the run's end is unseen. | `verdicts/paused_candidate_hides_late_charge.py` |
 | M7 | A candidate that fails at random, or only in a process that has served many requests, is no mismatch. The sign test needs 24 cases, and a control. | `verdicts/warm_process_regression_passes_gate.py` |
 | M8, in part | The sign test counts a row once, so lost updates of fewer than 24 rows pass. | `verdicts/lost_update_of_one_row_passes_gate.py` |
@@ -218,7 +218,8 @@ Testers (models) saw these once or read them from the code. None has a script, a
 - With unedited drafts, a FastAPI checkout had 36% conclusive verdicts and an Express one 65%, before the fixes of ROUTE-4 and ROUTE-8. Drafts tokenize
   `express-session`'s column, OAuth's `grant_type` and paging cursors.
 - A correct write 3 s after every response gave about 59% `budget` with `max_lag = "2m"`.
-- Once, at a load average of 259, a partition committed nothing for 255 s.
+- Once, at a load average of 259, a partition committed nothing for 255 s. With both the snapshot node and the worker restarted, three of six runs exceeded 100 to 150 s, where the others took 69 s.
+- A snapshot's printed row count includes retried rows twice.
 - A finished run of 0.1.0 loses its lines about `undeclared_route` drops and unclassified fields.
 
 **Read from the latest fixes, and not run**

@@ -154,7 +154,9 @@ async fn read_key_range(
     transaction.batch_execute("SET LOCAL statement_timeout = '10s'").await?;
     let row = transaction.query_one(&query, &[]).await?;
     transaction.commit().await?;
-    let bounds = Option::<i64>::zip(row.get(0), row.get(1));
+    // A wider range is rarely that of a serial, and would contain every card number.
+    let bounds = Option::<i64>::zip(row.get(0), row.get(1))
+        .filter(|&(min_key, max_key)| min_key.abs_diff(max_key) <= u32::MAX.into());
     Ok(bounds.map(|(min_key, max_key)| (column.name.clone(), min_key..=max_key)))
 }
 

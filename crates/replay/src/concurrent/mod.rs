@@ -125,9 +125,10 @@ impl ScreenedRequest {
     pub fn record_missing_patches(&self) {
         let may_outdate_patch =
             self.may_write() && self.session.patches.borrow().list_tables().next().is_some();
-        (self.session.has_unpatched_rows)
-            .update(|had_them| had_them || may_outdate_patch || self.may_need_patches());
-        self.session.has_write_without_lane.update(|had_one| had_one || self.may_need_patches());
+        if may_outdate_patch || self.may_need_patches() {
+            self.session.has_unpatched_rows.set(true);
+            self.session.has_write_without_lane.set(true);
+        }
     }
 
     pub fn may_write(&self) -> bool {
