@@ -16,7 +16,6 @@ HEADLINE_KEYS = [
     "gateway_throughput_ratio_to_best_peer",
     "log_cpu_us_per_capture",
     "compared_per_core_second",
-    "compared_per_core_second_with_control",
 ]
 MAX_REPEAT_COUNT = 3
 """Only the latency needs more rounds."""

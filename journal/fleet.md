@@ -22,6 +22,9 @@ At 80 µs of CPU per request, a partition should have managed 12,000/s. Each com
 idle cores. The suspects were `reorder_window`, the round trip of each read and commit, and
 `concurrency`. It was none of them. [Replay speed](replay-speed.md#the-buffer-was-the-limit) has the cause.
 
+With an echo server, and a release that executed no request again, 96 partitions on 24 nodes of 8 cores later compared the peak with 30 cores of
+their own, and about 1M/s while catching up. That does not hold for the branch engine.
+
 ### Retry collapse
 
 After every log node had been paused for 8 s at 1.2M/s, the leaders of two shards stopped answering,

@@ -80,3 +80,23 @@ the policy's key template as the field, it got 99.88%.
 
 Unexplained: in the two simultaneous runs with Redis, lanes failed 81 times with `Delete of 1 rows of outbox affected 0` while
 applying production's changes. The lane's own poller deletes the same rows. The unchanged candidate alone had no such failure.
+
+## Versions and production's topics
+
+The sink offered SaslHandshake 0 and Produce 0 to 2, and implemented neither. Not offering them was no option: librdkafka compresses
+only if Produce starts at 0, and kafka-python 2.0.2 sends SaslHandshake 0 without asking. `kafka-protocol` 0.19 has dropped those
+versions of Produce, so `legacy.rs` has them. A test now sends every offered version of every API, and fails if an API is added without it.
+The upper bounds rose because @platformatic/kafka implements only FindCoordinator 4 to 6 and OffsetFetch 8 and 9, so its consumer could not start.
+
+| Source of production's topics | Result |
+|---|---|
+| The snapshot's manifest | A service without a database has no snapshot. |
+| Connect to `addresses` by default | It would contact production unasked, and without credentials. |
+| Refuse a sink without topics | Every existing configuration would stop working. |
+| **`source_url` or `topics`, read when a run starts and stored with it** | Chosen. `rskafka` has TLS and SCRAM in one call. Without either setting, the old gap remains and `doctor` warns. |
+
+With production's partition counts, two messages without a key can reach the sink in either order, as they can in production.
+Their order is therefore compared only within a partition.
+
+Sarama 1.22 (pinned to Kafka 0.8.2, 0.9, 0.10.2 and 2.1, with each codec), kafka-go 0.2.1, @platformatic/kafka 1.35, kafka-python 3.0 and
+aiokafka 0.15 each published once to this sink, and the last three also joined a group. Current Sarama and kafka-go were only read.

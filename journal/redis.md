@@ -64,10 +64,26 @@ with a development build, on 32 shared cores at a load average of 60 to 100.
 
 The rate limit accounts for about 32 s of the snapshot. The rest was not profiled.
 
+## Keys in the branch engine
+
+Its first version undid every write after its execution, so a session did not read its own keys.
+
+| Option | Result |
+|---|---|
+| The snapshot and the session's own keys | Not built. A session keeps a cached price that another session has invalidated, and a regression on a cache hit matches |
+| All of the partition's writes, in the order of their execution | Not built. Sessions run in parallel, so a request would see later writes, and a lost update of a hash would break a session's reads of its own writes |
+| Versions of each key, by production's time | Chosen. A session keeps its own version of a collection unless a later one was derived from it |
+| A shared server behind a proxy that copies keys on their first access | Not built. It would save the memory of one copy for each executor, but `SCAN` and scripts need a fallback |
+
+Nothing is undone. An executor keeps what its last execution left, and gets only the keys in which the next view differs. An undo would
+put a consumed job back into its list, where a blocked worker takes it at once.
+
+A request learns only afterwards which keys it needed, from `MONITOR`. It is executed again if an earlier request has meanwhile
+created or deleted one. Doing so for every changed value would execute all requests that share a counter in series. The faulty cache hit of
+`carts.py`, which the two-stage engine left inconclusive, is now a mismatch.
+
 ## Not built
 
 - A change log for Redis. `CLIENT TRACKING BCAST` would name the changed keys without any write or setting in production, but not
   their values at a moment.
-- A lane that has the session's keys. It would have to execute the session's earlier requests, and map the identifiers that are
-  in Redis but not those in production's rows.
 - Followers for named databases. A lane would have to merge several logs by commit time.

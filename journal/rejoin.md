@@ -28,7 +28,7 @@ highest term and the most up-to-date log among all other voters bound what it ca
 
 The cost is that a reboot while another replica is down stops the shard. A process restart is much more common, so an
 active replica copies its durable position to tmpfs after every fsync, before it acknowledges. If the disk is at or past
-that marker, it skips the consultation. `--trust-disk` is the operator's way out when the third replica is gone for good.
+that marker, it needs only one running peer ([restores](restores.md)). `--trust-disk` is the operator's way out when the third replica is gone for good.
 
 Two details were wrong in the first sketch:
 

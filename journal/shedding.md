@@ -63,3 +63,13 @@ The model was a throwaway script. The unit tests of `agent/src/shedding.rs` have
 Not built: a threshold that the shard computes and sends in its replies. It would be equal on all gateways. But one agent with a bad link must not
 lower it for everyone, so each agent would need this controller as well. Gateways with unequal loads get equal shares of an
 overloaded shard, so the busier ones shed more, and the sessions between the two thresholds are incomplete.
+
+## Latency is no overload
+
+A membership test at 500 requests/s once shed 194 copies on a busy machine. The first guess was a change to a replica's readiness, but that
+counts replicated files, and the test has none. 36 runs passed. With a preloaded library that delays each fsync for 12 s, delays of 100, 200, 300 and 900 ms shed
+nothing, 450 ms shed 419 copies and 600 ms shed 141. Each append then takes seconds and carries the whole queue, so the queue is one round trip
+long, and looks standing and growing whenever the latency rises twice. Fewer sessions do not shorten it. At 900 ms the shard presumably counts as down.
+
+Shedding now starts only if the latest batch left records behind. Six runs with delays from 400 to 700 ms then shed nothing. The cost: a shard that saves less than 1 MiB in 3 s takes a producer's whole
+queue too, so its captures become late before any is shed.

@@ -66,6 +66,10 @@ and ran once `scripts/install-dependencies runtime` preceded it, so a missing Po
 Rejected by reasoning: binary `COPY`, because `jsonb` is sent as text in it too; and `FREEZE`, which needs the
 transaction that created the table, and so one loader.
 
+The parallel parts and the four loaders were later removed (B10). An index returns equal keys in the order of the stored rows, so even
+`WHERE order_id = 1` could return another order than production's. One table now loads at the rate of the first column above, and
+only different tables load in parallel.
+
 ## A schema from elsewhere
 
 Pagila, on PostgreSQL 18 with pgvector, has 70 tables and partitions, 122,209 rows and a virtual

@@ -64,7 +64,7 @@ class BenchmarkCluster(Cluster):
         return int(self.query("report")["ledger"]["compared"])
 
     def start_run(self) -> None:
-        self.run_command("run start --no-control")
+        self.run_command("run start --control slow")
 
     def pause_log(self) -> None:
         for node in self.log_nodes:

@@ -2,7 +2,6 @@
 """Measures the copies that one fault costs, on a cluster of local processes.
 
 Usage: measure.py PROGRAM SCENARIO FIRST_PORT. It uses 20 ports, and prints one line of JSON.
-The scenario `upgrade` takes a fourth argument: the program that replaces PROGRAM, node by node.
 """
 
 import asyncio
@@ -120,14 +119,6 @@ async def inject_fault(cluster):
         start_time = time.monotonic()
         (await cluster.run_command("shard", "split", "--shard-count=4")).check_returncode()
         print(f"the doubling took {time.monotonic() - start_time:.1f} s", file=sys.stderr)
-    elif SCENARIO == "upgrade":
-        cluster.program = sys.argv[4]
-        for name in [*LOG_NODES, "controller-1", "agent-1", "agent-2"]:
-            cluster.processes[name].terminate()
-            await asyncio.to_thread(cluster.processes[name].wait)
-            cluster.start_nodes(name)
-            await asyncio.sleep(12)
-            assert all(process.poll() is None for process in cluster.processes.values())
     elif SCENARIO == "host_loss":
         cluster.kill_nodes("gateway-1", "agent-1")
         await asyncio.sleep(25)

@@ -6,4 +6,4 @@
 - **Cause:** `find_lone_side` needed a control without any deviation, and staff had changed another field after the
   snapshot.
 - **Fix:** The sides are compared with production field by field.
-- **Test:** `tests/cases/core/race_hidden_by_stale_row.py`
+- **Test:** `tests/cases/concurrency/race_hidden_by_stale_row.py`

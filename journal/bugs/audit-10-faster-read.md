@@ -6,4 +6,4 @@
 - **Cause:** `reorder_window` let the read overlap the write, and only the slower side saw the row.
 - **Fix:** A read is not counted if the replay has changed its order with a write of another route that shares a rare
   value with it. Without such a value, the bias remains.
-- **Test:** `tests/cases/core/faster_read_is_concurrency_regression.py`
+- **Test:** `tests/cases/concurrency/faster_read_is_concurrency_regression.py`

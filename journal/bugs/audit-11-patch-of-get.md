@@ -5,4 +5,4 @@
   mismatches.
 - **Cause:** Only rebuilt requests with an unsafe method got a lane to restore their patches.
 - **Fix:** So does any request that was in progress during such a write and shares a rare value with it.
-- **Test:** `tests/cases/core/failover_loses_patch_of_get.py`
+- **Test:** `tests/cases/failover/failover_loses_patch_of_get.py`

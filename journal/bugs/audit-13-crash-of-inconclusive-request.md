@@ -5,4 +5,4 @@
   404, the candidate exited each time, and the gate passed.
 - **Cause:** A request that failed alone explained the crash, whatever its verdict.
 - **Fix:** An inconclusive request explains a crash only if the control failed too.
-- **Test:** `tests/cases/core/crash_of_inconclusive_request_passes_gate.py`
+- **Test:** `tests/cases/failover/crash_of_inconclusive_request_passes_gate.py`

@@ -12,5 +12,5 @@
   written such a column. That also hit an unrelated data race: the short accuracy test fell to 880 of 898 correct.
 - **Rejected:** Sharing patches between sessions, because the writer's session is usually in another partition.
 - **Cost:** Up to four rounds for each such request, only if the candidate writes a new column.
-- **Test:** `tests/cases/core/wrong_new_column_of_other_session_is_match.py` and
-  `tests/cases/core/new_column_of_other_session_is_mismatch.py`
+- **Test:** `tests/cases/replay/wrong_new_column_of_other_session_is_match.py` and
+  `tests/cases/replay/new_column_of_other_session_is_mismatch.py`

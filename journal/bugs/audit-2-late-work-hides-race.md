@@ -6,4 +6,4 @@
 - **Cause:** No request within `call_window` after late work of its session was counted for the sign test.
 - **Fix:** Only a request that is sent before that work's expected end is exempt. A write waits for that end if it is at
   most 250 ms away, which slows a fast replay of such sessions.
-- **Test:** `tests/cases/core/race_hidden_by_late_work.py`
+- **Test:** `tests/cases/concurrency/race_hidden_by_late_work.py`

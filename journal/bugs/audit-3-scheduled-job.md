@@ -8,4 +8,4 @@
 - **Fix:** A contender does not explain it if its own update is among the paired transactions. **Partly open:** one that only
   inserts, or whose rows differ in its lane, still does. Requiring a shared row or value was rejected, because a lane's
   generated keys and chosen rows differ from the concurrent replay's.
-- **Test:** `tests/cases/core/wrong_scheduled_job_passes_gate.py`
+- **Test:** `tests/cases/background/wrong_scheduled_job_passes_gate.py`

@@ -9,4 +9,4 @@
 - **Partly open:** After the change log's end, matches still stand unverified. Making them `state` was tried and undone (PATCH-7).
 - **Cost:** One start of each lane for each omitted table. A regression that needs another writer's rows in an omitted table
   still matches.
-- **Test:** `tests/cases/core/lost_lanes_pass_gate.py`. With `--partition` it shows the open part.
+- **Test:** `tests/cases/failover/lost_lanes_pass_gate.py`. With `--partition` it shows the open part.

@@ -7,4 +7,4 @@
 - **Fix:** That holds only if they also had production's calls there. Otherwise the concurrent replay never saw the change,
   and the verdict is `not_reproduced`. **Partly open:** an outdated value that only a response or a row shows still matches.
 - **Cost:** A correct cache can fail the gate if it decides a call, and a request of another partition refreshes it.
-- **Test:** `tests/cases/core/cache_without_expiry_is_match.py`
+- **Test:** `tests/cases/replay/cache_without_expiry_is_match.py`

@@ -8,6 +8,6 @@
 - **Fix:** Both sides are compared with production, late calls included, and one rule applies to both. That is a third
   comparison whenever the sides differ in a field that is not random. A race that shows only in a field without a
   recorded value is not counted.
-- **Test:** `tests/cases/core/late_call_race_fails_own_version.py` and
-  `tests/cases/core/signed_call_is_concurrency_regression.py` and
-  `tests/cases/core/side_only_field_is_concurrency_regression.py` and `tests/cases/core/sampled_stub_calls_fail_gate.py`
+- **Test:** `tests/cases/concurrency/late_call_race_fails_own_version.py` and
+  `tests/cases/concurrency/signed_call_is_concurrency_regression.py` and
+  `tests/cases/concurrency/side_only_field_is_concurrency_regression.py` and `tests/cases/comparison/sampled_stub_calls_fail_gate.py`

@@ -7,4 +7,4 @@
 - **Fix:** Two executions of each writing route wait until production's later commits that share an identifier with the
   request. That costs up to twice `call_window` for each such route. A late write without a shared identifier is still
   not awaited (M3).
-- **Test:** `tests/cases/core/late_write_is_not_verified.py`
+- **Test:** `tests/cases/background/late_write_is_not_verified.py`

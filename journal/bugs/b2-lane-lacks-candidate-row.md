@@ -9,5 +9,5 @@
   session's own rows (LEDGER-7). **Partly open:** rows that only the candidate updated or deleted, and other sessions' rows.
 - **Rejected:** A session replay in that case too. It lacks other writers' rows, so 3 of 885 requests of the short accuracy
   test, all true regressions, became `not_reproduced`, and one regression's recall fell to 90%.
-- **Test:** `tests/cases/promises/known_b2_lane_lacks_candidate_row.py` and
+- **Test:** `tests/cases/replay/known_b2_lane_lacks_candidate_row.py` and
   `tests/cases/verdicts/lane_lacks_candidate_row_after_staff_write.py`

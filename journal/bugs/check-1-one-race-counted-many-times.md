@@ -5,4 +5,4 @@
 - **Cause:** A row that has diverged once differs in each later write, and each was counted as a case of the sign test.
 - **Fix:** A row is counted once, and only if two writers of it were in progress. So a lost update on fewer than 24 rows
   passes again, and M8 is only partly fixed. Its script now has 60 rows.
-- **Test:** `tests/cases/reviews/one_race_fails_gate.py`
+- **Test:** `tests/cases/concurrency/one_race_fails_gate.py`

@@ -5,4 +5,4 @@
 - **Cause:** The second attempt followed the session's writes, which restored what another writer had changed since. It
   replaced the first attempt.
 - **Fix:** The second attempt counts only if it matches and its control did what the first one's did.
-- **Test:** `tests/cases/reviews/earlier_write_hides_lane_mismatch.py`
+- **Test:** `tests/cases/replay/earlier_write_hides_lane_mismatch.py`

@@ -5,4 +5,4 @@
 - **Cause:** Only a request that fails alone explained a crash, and a `production_failed` request is never executed
   alone.
 - **Fix:** Such a request explains the crashes for which it is a contender.
-- **Test:** `tests/cases/reviews/fixed_crash_fails_gate.py`
+- **Test:** `tests/cases/failover/fixed_crash_fails_gate.py`

@@ -6,4 +6,4 @@
   transaction.
 - **Fix:** If the request can have written nothing, a differing transaction counts only if it shares an identifier with
   the request.
-- **Test:** `tests/cases/reviews/later_commit_hides_wrong_write.py`
+- **Test:** `tests/cases/replay/later_commit_hides_wrong_write.py`

@@ -5,4 +5,4 @@
   because another route still answered.
 - **Cause:** The service was not restarted, and all timeouts in flight together were one case of the sign test.
 - **Fix:** Each timeout is a case, unless the worker, a store or an interceptor has stalled meanwhile.
-- **Test:** `tests/cases/reviews/partial_hang_passes_gate.py`
+- **Test:** `tests/cases/failover/partial_hang_passes_gate.py`

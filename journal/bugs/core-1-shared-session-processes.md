@@ -6,4 +6,4 @@
 - **Fix:** Every further pass starts new sandboxes.
 - **Cost:** Four sandbox starts for each further pass.
 - **Test:** `a_cache_that_only_undone_rows_have_outdated_matches` in `crates/diff/tests/comparison/clean_rounds.rs`, and
-  `tests/cases/core/other_sessions_cache_is_mismatch.py`
+  `tests/cases/replay/other_sessions_cache_is_mismatch.py`

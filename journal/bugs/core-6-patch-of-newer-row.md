@@ -5,4 +5,4 @@
 - **Cause:** A rebuilt write got a lane only if its rows differed in the concurrent replay, which lacked the row.
 - **Fix:** It gets one while its route is unknown, and on every route that has had a patch.
 - **Cost:** More executions in lanes after a failover.
-- **Test:** `tests/cases/core/split_loses_patch_of_newer_row.py`
+- **Test:** `tests/cases/failover/split_loses_patch_of_newer_row.py`

@@ -4,4 +4,4 @@
 - **How it showed:** Both sides counted 2 payments for 1.
 - **Cause:** A checkpoint had only the position of the step that started last.
 - **Fix:** It also lists the executed requests that outlasted `call_window`.
-- **Test:** `tests/cases/core/slow_write_is_replayed_twice.py`
+- **Test:** `tests/cases/replay/slow_write_is_replayed_twice.py`

@@ -7,4 +7,4 @@
 - **Not covered:** By the code, a table whose foreign key was omitted with the unique constraint that it references has no marker.
 - **Cost:** An inheritance child is also reported for a unique index of its parent, which does not apply to it.
 - **Test:** `schemas::a_constraint_over_a_cleared_boolean_or_an_interval_does_not_fail_the_snapshot`, and
-  `delta/unenforced_constraint_marker_is_missing.py`
+  `database/unenforced_constraint_marker_is_missing.py`

@@ -10,7 +10,7 @@
 - **Cost:** With several gateways, each replaced cookie is one gap record. Without a control and a change log, a
   difference after it is `session_gap`.
 - **Not fixed:** B4: the new session still lacks the guest's requests, which needs a link between sessions in the log
-  (`promises/known_b4_cookie_rotation.py`). F2: the cluster cannot know of a drop at a tee that has no agent yet.
+  (`connectors/known_b4_cookie_rotation.py`). F2: the cluster cannot know of a drop at a tee that has no agent yet.
 - **Why F2 has no fix:** Only an agent connects a tee to the cluster. Until it starts, every node has the same inputs as if the host were retired
   and the candidate counted wrongly. A gap for each stopped agent would hide every mismatch of a run without a control after a scale-down
   ([session gaps](../session-gaps.md#a-host-without-an-agent)).

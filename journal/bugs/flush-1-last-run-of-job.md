@@ -8,4 +8,4 @@
 - **Second fix:** The script failed once more under load. Inferred: one side had started over `call_window` later. A removal of
   nothing now waits 15 s for the other side's first (`a_removal_of_nothing_waits_for_a_side_that_started_later`).
 - **Test:** `an_effect_after_the_last_verdict_is_only_a_counterpart`, and
-  `tests/cases/reviews/background_no_op_removal_fails_gate.py`
+  `tests/cases/background/background_no_op_removal_fails_gate.py`

@@ -13,4 +13,4 @@
   7 digits whose table has another name. Keep it by hand.
 - **Test:** `masking/draft_tokenizes_record_key.py`, and `a_draft_keeps_a_number_in_a_path_that_is_in_the_range_of_its_tables_key`
 - **Second fix:** One key of 19 digits made the range contain all gift card numbers, and 30 of 30 were stored (FINAL-2,
-  `tests/cases/reviews/key_range_keeps_card_numbers.py`). A range wider than 2^32 no longer counts.
+  `tests/cases/masking/key_range_keeps_card_numbers.py`). A range wider than 2^32 no longer counts.

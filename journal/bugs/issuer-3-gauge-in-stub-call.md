@@ -7,4 +7,4 @@
 - **Fix:** That fix is reverted.
 - **Rejected:** Excluding values of one character, or requiring the other value in another request. A larger gauge, or varying quantities, would coincide too.
 - **Cost:** [DELTA-2](delta-2-short-value-in-stub-race.md) is open again.
-- **Test:** `reviews/gauge_in_stub_call_is_race.py`, and `a_gauge_in_a_call_to_a_stub_is_no_race_although_the_request_has_its_value`
+- **Test:** `concurrency/gauge_in_stub_call_is_race.py`, and `a_gauge_in_a_call_to_a_stub_is_no_race_although_the_request_has_its_value`

@@ -7,4 +7,4 @@
   it sent anything. They must elect a leader then. Consulting all peers after every pause or step of the clock would stop the shard after those
   two ordinary faults, and a restored guest may vote before its clock is corrected. Only the hypervisor's generation ID tells the cases apart. No
   virtual machine was available to try that.
-- **Test:** `promises/known_l1_restored_memory_votes.py`, which is expected to fail.
+- **Test:** `log/known_l1_restored_memory_votes.py`, which is expected to fail.

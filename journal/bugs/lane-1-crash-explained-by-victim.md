@@ -6,4 +6,4 @@
 - **Cause:** A request that differed in the concurrent replay excused every effect of its time, and a request that loses
   its process always differs.
 - **Fix:** A crash is explained only by a request that also fails or crashes when executed alone.
-- **Test:** `tests/cases/core/warm_crash_passes_gate.py`
+- **Test:** `tests/cases/failover/warm_crash_passes_gate.py`

@@ -5,4 +5,4 @@
   could start.
 - **Cause:** Only a lane's mismatch was withheld if the session replay had no result.
 - **Fix:** The match gets the session replay's reason, such as `sandbox_failed` or `budget`.
-- **Test:** `tests/cases/core/failed_session_replay_keeps_lane_match.py`
+- **Test:** `tests/cases/failover/failed_session_replay_keeps_lane_match.py`

@@ -5,4 +5,4 @@
   not match.
 - **Cause:** A checkpoint restores rows, and assumes that the process still has the session's state in memory.
 - **Fix:** A failed execution discards all checkpoints of its sandboxes. Those sessions are replayed from their start.
-- **Test:** `tests/cases/core/crash_erases_memory_of_other_session.py`
+- **Test:** `tests/cases/failover/crash_erases_memory_of_other_session.py`

@@ -5,4 +5,4 @@
   LANE-1 made that certain.
 - **Cause:** The end of either side's process was an uncompared effect.
 - **Fix:** The control's is not reported. It still pairs with one of the candidate.
-- **Test:** `tests/cases/core/control_crash_fails_gate.py`
+- **Test:** `tests/cases/failover/control_crash_fails_gate.py`

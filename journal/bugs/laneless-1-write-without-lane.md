@@ -7,6 +7,6 @@
 - **Fix:** After such a write, that mismatch also gets a session replay, whose values are reported. **Partly open:** the lane's are still
   reported if the session replay does not show the mismatch.
 - **Cost:** A session replay for each later mismatch of such a session.
-- **Test:** `tests/cases/promises/lane_lacks_write_without_lane.py`
+- **Test:** `tests/cases/replay/lane_lacks_write_without_lane.py`
 - **Second fix:** The same holds after an equal write that may have outdated a patch (FINAL-1, found by an independent tester (a model),
-  `tests/cases/reviews/outdated_patch_in_mismatch.py`).
+  `tests/cases/replay/outdated_patch_in_mismatch.py`).

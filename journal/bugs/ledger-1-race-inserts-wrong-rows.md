@@ -6,4 +6,4 @@
 - **Fix:** An unpaired transaction that equals the one which the request has alone counts against the other side, which lacks
   it. Both sides are compared with the control's transaction, so that the test stays symmetric. **Partly open:** a
   transaction that refers to a key generated in the sandbox never equals the lane's.
-- **Test:** `tests/cases/core/race_writes_wrong_rows.py`
+- **Test:** `tests/cases/concurrency/race_writes_wrong_rows.py`

@@ -5,4 +5,4 @@
 - **Cause:** Another writer later brought a counter to the value that the control wrote, and that commit was taken for the
   request's.
 - **Fix:** Unless the request has a late effect, its patches hold from its response at the latest.
-- **Test:** `tests/cases/core/patch_dated_by_other_transaction.py`
+- **Test:** `tests/cases/replay/patch_dated_by_other_transaction.py`

@@ -5,4 +5,4 @@
   passed.
 - **Cause:** The rows of each session's next request had used up the route's long waits.
 - **Fix:** Effects that name no request in progress have a backoff of their own.
-- **Test:** `tests/cases/core/wrong_late_update_matches.py`
+- **Test:** `tests/cases/background/wrong_late_update_matches.py`

@@ -7,4 +7,4 @@
   replay.
 - **Fix:** It gets one if its lane lacks the target of a differing effect that names it. Equal sides there explain the
   effect.
-- **Test:** `tests/cases/core/restart_fails_own_version.py`
+- **Test:** `tests/cases/failover/restart_fails_own_version.py`

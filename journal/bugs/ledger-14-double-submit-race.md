@@ -6,4 +6,4 @@
   sides had the second's extra call, which counted for neither.
 - **Fix:** If both sides make an extra call for a request of the same route with a shared rare value, a call that one side
   omits counts against the other.
-- **Test:** `tests/cases/core/double_submit_race_matches.py`
+- **Test:** `tests/cases/concurrency/double_submit_race_matches.py`

@@ -7,4 +7,4 @@
 - **Fix:** The pool keeps its latest paired transactions. A surplus counts against its own side only if it repeats one of
   those, or is not what the request does alone. Otherwise the fix of LEDGER-1 counts it.
 - **Cost:** Up to 4 MiB for each partition.
-- **Test:** `tests/cases/core/race_omits_writes.py`
+- **Test:** `tests/cases/concurrency/race_omits_writes.py`

@@ -6,4 +6,4 @@
 - **Fix:** For a difference in values, a write in progress is dismissed only if another contender shares a rare value with
   the effect and it does not.
 - **Cost:** A race makes more writes suspects.
-- **Test:** `tests/cases/core/rare_wrong_row_of_shared_table.py`
+- **Test:** `tests/cases/replay/rare_wrong_row_of_shared_table.py`

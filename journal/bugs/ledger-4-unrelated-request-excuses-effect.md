@@ -6,4 +6,4 @@
 - **Cause:** Any contender that took another path in the concurrent replay, or that was not compared, excused the effect.
 - **Fix:** It must share a rare value with the effect, or its route must have that target. A write also excuses it if it is
   not compared or its sides differ.
-- **Test:** `tests/cases/core/stale_read_excuses_wrong_job.py` and `tests/cases/core/history_excuses_effect_at_failover.py`
+- **Test:** `tests/cases/background/stale_read_excuses_wrong_job.py` and `tests/cases/failover/history_excuses_effect_at_failover.py`

@@ -7,4 +7,4 @@
 - **Fix:** Once a transaction has paired, each writing route's first 32 matches and the sample get a session replay. 64 of
   the 80 were then mismatches. The other 16 are beyond the sample (M5), so the script now has 30 sessions.
 - **Cost:** Session replays for 1% of the writes of a run without lanes.
-- **Test:** `tests/cases/core/write_in_other_request_matches.py`
+- **Test:** `tests/cases/replay/write_in_other_request_matches.py`

@@ -12,5 +12,5 @@
 - **Rejected:** Patches for updates and deletes. Trusting restored rows had caused PATCH-2.
   Letting the lane's mismatch stand blamed a candidate that reads its own row only after another writer's change (WINDOW-2).
 - **Cost:** That candidate still fails the gate, since no execution has both rows (the expected failure
-  `tests/cases/reviews/own_row_trial_blames_correct_candidate.py`). Each trial restarts the services, and its pass's sandboxes are replaced. Trials that find nothing back off.
-- **Test:** `tests/cases/core/accepted_insert_demotes_mismatch.py`, `tests/cases/core/accepted_delete_demotes_mismatch.py`
+  `tests/cases/replay/own_row_trial_blames_correct_candidate.py`). Each trial restarts the services, and its pass's sandboxes are replaced. Trials that find nothing back off.
+- **Test:** `tests/cases/replay/accepted_insert_demotes_mismatch.py`, `tests/cases/replay/accepted_delete_demotes_mismatch.py`

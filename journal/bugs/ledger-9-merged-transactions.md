@@ -5,4 +5,4 @@
   against 0.
 - **Cause:** A neighbor's transaction shared the stock's row, and was compared whole, with its own item.
 - **Fix:** Only the shared rows are compared.
-- **Test:** `tests/cases/core/merged_transactions_fail_gate.py`
+- **Test:** `tests/cases/comparison/merged_transactions_fail_gate.py`

@@ -9,7 +9,6 @@
 **Fix.** A segment is also sealed after one step of retention, and when a purge reaches it. A removed replica deletes every entry that it
 has applied, and moves the rest to a new segment.
 
-**Cost.** At least one segment and one checkpoint an hour. A replica that was down at its removal keeps the entries after its checkpoint,
-because it never learns that they are committed.
+**Cost.** At least one segment and one checkpoint an hour.
 
 **Tests.** `a_purge_reaches_the_open_segment`, `a_removed_replica_deletes_its_open_segment_and_can_be_added_again`.

@@ -8,4 +8,4 @@
   `budget` verdict fails the gate.
 - **Cost:** A live run that fell behind passes the gate only in a later replay.
 - **Test:** `one_request_whose_difference_is_unexplained_or_unexamined_fails_the_gate` in
-  `crates/report/tests/report/gate.rs`, and `tests/cases/promises/known_m1_backlog_is_not_verified.py`
+  `crates/report/tests/report/gate.rs`, and `tests/cases/failover/known_m1_backlog_is_not_verified.py`

@@ -10,8 +10,8 @@
   So has one whose first or last character is always `0` in 24 draws in which the control's is not (`profile/edges.rs`).
 - **Cost:** A few rounds, once for each field with a choice. A field in which the control only rarely varies costs up to
   three times ten.
-- **Remains:** Requests before the finding stay matches. A field that has passed is tested again after 32 equal values
-  in a row, so a choice that is fixed for only some requests can be missed. Testing every request would cost each up to 16 rounds.
-  Any other code from too few values shows only by its repeats, so a short run misses it. `known_issues.rs` has a test for each.
+- **Remains:** Requests before the finding stay matches. A field that has passed is [tested again](../noise-cost.md#durations-choices-and-padding) only for a clear
+  surplus, so a choice that is fixed for few requests can be missed. Testing every request would cost each up to 16 rounds.
+  A code from too few values that is not padded shows only by its repeats, so a short run misses it.
 - **Test:** `a_candidate_that_always_makes_one_of_the_controls_choices_is_a_mismatch` and
   `a_code_from_too_few_values_is_found` in `crates/diff/tests/comparison/constants.rs`

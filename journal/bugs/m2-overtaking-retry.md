@@ -6,4 +6,4 @@
   existed.
 - **Fix:** In ae52d3d. Overlapping writes are ordered by their start, and a patch counts from its commit time. [The
   two-stage replay](../two-stage-replay.md) has the details.
-- **Test:** `tests/cases/promises/known_m2_double_submit.py`
+- **Test:** `tests/cases/concurrency/known_m2_double_submit.py`

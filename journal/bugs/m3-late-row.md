@@ -8,4 +8,4 @@
 - **Fix:** The limit counts sessions. **Partly open:** a late row that shares no value with its request has no provable
   owner. The gate fails for it.
 - **Test:** `the_requests_of_one_session_do_not_make_a_value_common` in `crates/replay/src/concurrent/windows.rs`, and
-  `tests/cases/promises/known_m3_late_row.py`
+  `tests/cases/background/known_m3_late_row.py`

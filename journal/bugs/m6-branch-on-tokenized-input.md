@@ -8,4 +8,4 @@
   prefixes would repair the search alone, show which values share a prefix, and change every token. Calling each request with
   a tokenized input inconclusive leaves almost no verdict.
 - **Workaround:** `keep` the inputs that the report lists under Untested.
-- **Test:** `tests/cases/reports/masked_order_and_prefix.py`, which is expected to fail.
+- **Test:** `tests/cases/comparison/masked_order_and_prefix.py`, which is expected to fail.

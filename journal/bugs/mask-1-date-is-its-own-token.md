@@ -1,6 +1,6 @@
 # One date in 365 was its own token (MASK-1)
 
-- **Found by:** CI: `user/draft_ignores_the_route_of_a_body.py` failed in 1 run of 8.
+- **Found by:** CI: `masking/draft_ignores_the_route_of_a_body.py` failed in 1 run of 8.
 - **Symptom:** Two of ten dates of birth were in the captures, although the draft tokenized the field.
 - **Cause:** A random permutation of a year's days has one fixed point on average, and each run has a new key. Of 1,000 keys, 20
   left one of the script's ten dates unchanged and 1 left two; with the fix, none did. The failed run's key was not kept, so this

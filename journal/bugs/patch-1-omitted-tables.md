@@ -6,5 +6,5 @@
 - **Cause:** The first fix of AUDIT-6 used such a lane for every request, and let a session replay overrule it for all.
 - **Fix:** The lane declines a request that shares an identifier with an omitted change. For the others it counts as one with
   a store that has no change log.
-- **Test:** `tests/cases/reviews/omitted_parent_is_mismatch.py`, `tests/cases/reviews/omitted_table_hides_regression.py`,
-  `tests/cases/reviews/unrelated_omitted_table_demotes_mismatch.py`
+- **Test:** `tests/cases/replay/omitted_parent_is_mismatch.py`, `tests/cases/replay/omitted_table_hides_regression.py`,
+  `tests/cases/replay/unrelated_omitted_table_demotes_mismatch.py`

@@ -5,4 +5,4 @@
   against 0.
 - **Cause:** The fix of LEDGER-1 counted the redirect's missing insert.
 - **Fix:** It is not counted if that side wrote the same row while a related request of another route was in progress.
-- **Test:** `tests/cases/reviews/faster_route_fails_gate.py`
+- **Test:** `tests/cases/verdicts/faster_route_fails_gate.py`

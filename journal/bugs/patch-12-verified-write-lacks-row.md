@@ -4,4 +4,4 @@
 - **How it showed:** Without lanes, a candidate that answers 404 if its update finds no row had 15 mismatches.
 - **Cause:** The fix of LEDGER-6 sent those matches to a session replay, which lacked the row.
 - **Fix:** The match stands if the control wrote nothing there and the statuses differ.
-- **Test:** `tests/cases/reviews/verified_write_without_lanes_is_mismatch.py`
+- **Test:** `tests/cases/replay/verified_write_without_lanes_is_mismatch.py`

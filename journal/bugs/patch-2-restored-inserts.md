@@ -7,4 +7,4 @@
 - **Fix:** A mismatch that disappears without those rows does not count. A row that shares a value with the candidate's other
   output, and not with production's, is no patch.
 - **Partly open:** The requests of PATCH-2 are `state`, not matches, so its script is an expected failure.
-- **Test:** `tests/cases/reviews/stale_candidate_insert.py`, `tests/cases/reviews/candidate_insert_not_restored.py`
+- **Test:** `tests/cases/replay/stale_candidate_insert.py`, `tests/cases/replay/candidate_insert_not_restored.py`

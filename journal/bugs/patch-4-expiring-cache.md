@@ -7,4 +7,4 @@
   of AUDIT-7, a restart does not clear an outdated value in a call.
 - **Fix:** None. The fix of AUDIT-7 stays, because a release that charges outdated prices is worse, and this candidate does
   so too within its 4 s.
-- **Test:** the expected failure `tests/cases/reviews/expiring_cache_fails_gate.py`
+- **Test:** the expected failure `tests/cases/replay/expiring_cache_fails_gate.py`

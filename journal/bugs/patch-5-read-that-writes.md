@@ -6,4 +6,4 @@
 - **Cause:** The first fix of LEDGER-4 required a route to be known for that table.
 - **Fix:** An uncompared request in progress excuses the effect while its route is unknown. One that took another path gets a
   session replay, which shows its writes.
-- **Test:** `tests/cases/reviews/writing_read_fails_own_version.py`, `tests/cases/reviews/lazy_read_fails_own_version.py`
+- **Test:** `tests/cases/replay/writing_read_fails_own_version.py`, `tests/cases/replay/lazy_read_fails_own_version.py`

@@ -5,4 +5,4 @@
   lost slot failed too.
 - **Cause:** A part of the fix of AUDIT-6 let no sampled match stand between the change log's end and the next generation.
 - **Fix:** That part is undone, so it is open again as AUDIT-6.
-- **Test:** `tests/cases/reviews/new_partition_fails_own_version.py`
+- **Test:** `tests/cases/database/new_partition_fails_own_version.py`

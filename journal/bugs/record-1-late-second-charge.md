@@ -9,4 +9,4 @@
   long. A round that finds a late effect also sets the wait of the rounds after it.
 - **Rejected:** Waiting for all of `call_window` needs no timestamp, but costs 5 s for each of the eight first rounds.
 - **Cost:** Each round of such a request lasts for the delay, plus a quarter and 270 ms.
-- **Test:** `tests/cases/promises/late_extra_call_is_match.py`, `tests/cases/verdicts/late_repeated_charge_is_match.py`
+- **Test:** `tests/cases/background/late_extra_call_is_match.py`, `tests/cases/verdicts/late_repeated_charge_is_match.py`

@@ -6,4 +6,4 @@
 - **Cause:** The requests that rebuild a session got no patches.
 - **Fix:** In ae52d3d. A rebuilding request that may need patches is executed in a lane.
   [CORE-6](core-6-patch-of-newer-row.md) is what that left.
-- **Test:** `tests/cases/promises/patches_lost_at_failover.py`
+- **Test:** `tests/cases/failover/patches_lost_at_failover.py`

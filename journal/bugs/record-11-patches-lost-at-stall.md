@@ -6,4 +6,4 @@
 - **Cause:** A write that fell back to a session replay got no patches, and did not mark its session's lanes as
   incomplete.
 - **Fix:** In ae52d3d. `record_missing_patches` marks the session if no lane executes such a request.
-- **Test:** `tests/cases/promises/patches_lost_at_change_log_stall.py`
+- **Test:** `tests/cases/failover/patches_lost_at_change_log_stall.py`

@@ -5,4 +5,4 @@
 - **Cause:** Patches were made only for what deviated after the rules.
 - **Fix:** A write that needs a rule to pair goes to a lane, where any value that a rule covered becomes a patch.
 - **Cost:** One execution in a lane for each such write.
-- **Test:** `tests/cases/promises/ignored_column_has_no_patch.py`
+- **Test:** `tests/cases/replay/ignored_column_has_no_patch.py`

@@ -5,4 +5,4 @@
 - **Cause:** A patch outlived a write that both sides made alike.
 - **Fix:** A session's writes to a table with a patch go to a lane, and an equal write outdates the patch.
 - **Rejected:** Outdating it only if the sides' old values differed. That left 1 or 2 of 10 mismatches on a loaded machine.
-- **Test:** `tests/cases/promises/stale_patch_overrides_later_write.py`
+- **Test:** `tests/cases/replay/stale_patch_overrides_later_write.py`

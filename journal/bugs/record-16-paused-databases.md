@@ -5,4 +5,4 @@
   200 against a timeout.
 - **Cause:** A timeout needed two rounds, which ran at the same moment.
 - **Fix:** In ae52d3d. A failure to respond counts only if it recurs in new sandboxes.
-- **Test:** `tests/cases/promises/database_pause_is_mismatch.py`
+- **Test:** `tests/cases/failover/database_pause_is_mismatch.py`

@@ -5,4 +5,4 @@
   matches.
 - **Cause:** Without a lane, a request was triaged again as if its route had no history.
 - **Fix:** A route remembers that only a lane showed its mismatch. A match without a lane is then `state`.
-- **Test:** `tests/cases/promises/found_regression_matches_after_follower_crash.py`
+- **Test:** `tests/cases/failover/found_regression_matches_after_follower_crash.py`

@@ -12,4 +12,4 @@
   that to about 0.1%. Both figures are calculated.
 - **Cost:** Up to twelve restarts, once for each field.
 - **Test:** `a_restart_that_erases_the_state_of_both_sides_clears_nothing` in
-  `crates/diff/tests/comparison/clean_rounds.rs`, and `tests/cases/promises/session_state_in_memory_hides_wrong_row.py`
+  `crates/diff/tests/comparison/clean_rounds.rs`, and `tests/cases/replay/session_state_in_memory_hides_wrong_row.py`

@@ -10,4 +10,4 @@
   executed again.
 - **Cost:** More suspects for a surplus that a race has caused.
 - **Test:** `an_effect_is_surplus_unless_the_other_side_has_an_unpaired_one_on_its_targets` in
-  `crates/replay/src/concurrent/pool.rs`, and `tests/cases/promises/extra_row_attributed_to_other_route.py`
+  `crates/replay/src/concurrent/pool.rs`, and `tests/cases/replay/extra_row_attributed_to_other_route.py`

@@ -9,7 +9,7 @@
   session it stays a counted match, because overtaking that write's late work looks the same.
 - **Rejected:** Applying it to every request made six existing tests of pauses and late writes inconclusive.
 - **Cost:** The first races of a route are inconclusive.
-- **Test:** `tests/cases/promises/other_sessions_write_hides_regression.py`
+- **Test:** `tests/cases/replay/other_sessions_write_hides_regression.py`
 - **Second fix:** A difference in a call is `state` after the session's own write too. 12 of 12 double charges had
   matched there. A difference in the response alone is still a counted match.
-- **Second test:** `tests/cases/promises/own_write_excuses_double_charge.py`
+- **Second test:** `tests/cases/replay/own_write_excuses_double_charge.py`

@@ -7,4 +7,4 @@
   then really spent on the backlog. So each second of recorded time allows one more.
 - **Cost:** Up to one execution in a lane for each route, partition and recorded second.
 - **Test:** `a_verification_that_was_not_executed_or_is_long_ago_allows_another` in `crates/replay/src/routes.rs`, and
-  `tests/cases/promises/backlog_uses_up_verifications.py`
+  `tests/cases/failover/backlog_uses_up_verifications.py`

@@ -6,4 +6,4 @@
   never shrank.
 - **Fix:** It asks the log whether retention has reached the cursor. The margin starts again after 10 minutes without a
   purge.
-- **Test:** `tests/cases/promises/false_retention_expired.py`
+- **Test:** `tests/cases/failover/false_retention_expired.py`

@@ -7,4 +7,4 @@
 - **Fix:** No window closes while an interceptor has missed a heartbeat, or for `call_window` after that. A call that
   still comes too late is a surplus (see RECORD-3).
 - **Cost:** Verdicts wait for 5 s after such a stall.
-- **Test:** `tests/cases/promises/interceptor_pause_hides_late_call.py`
+- **Test:** `tests/cases/background/interceptor_pause_hides_late_call.py`

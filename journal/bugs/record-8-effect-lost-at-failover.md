@@ -8,4 +8,4 @@
   explained or reported.
 - **Cost:** Verdicts appear up to one `call_window` later while there are unpaired effects.
 - **Test:** `the_cursor_waits_until_an_unpaired_effect_is_reported` in `crates/replay/src/concurrent/pool.rs`, and
-  `tests/cases/promises/uncompared_effect_lost_at_failover.py`
+  `tests/cases/failover/uncompared_effect_lost_at_failover.py`

@@ -5,4 +5,4 @@
   of 3 runs.
 - **Cause:** A session's start was the time of its first response.
 - **Fix:** In ae52d3d. The generation is chosen by a time before everything that the first request wrote.
-- **Test:** `tests/cases/promises/request_spans_snapshot.py`
+- **Test:** `tests/cases/replay/request_spans_snapshot.py`

@@ -9,6 +9,6 @@
 - **Second fix:** Such a recording still answered a request that had no call there. The controller now records when each route was removed,
   and its recordings answer no request that started later. A copy of the list at `run start` would have broken the replay of earlier ranges.
   The controller's state has one more optional field. A removal that precedes an earlier build's last checkpoint is unknown.
-  `core/withdrawn_context_free_route_hides_new_call.py` and `a_run_knows_when_a_context_free_route_was_withdrawn` test it.
-- **Test:** `core/withdrawn_context_free_route_hides_call.py`, `core/old_recordings_evict_current_ones.py`, and
+  `replay/withdrawn_context_free_route_hides_new_call.py` and `a_run_knows_when_a_context_free_route_was_withdrawn` test it.
+- **Test:** `replay/withdrawn_context_free_route_hides_call.py`, `replay/old_recordings_evict_current_ones.py`, and
   `older_recordings_evict_no_newer_one` in `crates/interceptor/src/context_free.rs`.

@@ -8,4 +8,4 @@
 - **Fix:** A contender also explains a surplus if it writes the same row alone, or if its route has that effect in only
   some of its successful requests. The surplus then counts in the concurrency test.
 - **Cost:** A late extra write on such a route fails the gate only as a concurrency regression, from 24 requests.
-- **Test:** `tests/cases/reviews/conditional_update_fails_own_version.py`
+- **Test:** `tests/cases/replay/conditional_update_fails_own_version.py`

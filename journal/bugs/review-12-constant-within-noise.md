@@ -20,4 +20,4 @@
   has a part that each process draws, only those of its first and last
   128 bytes that have never varied are checked.
 - **Test:** `crates/diff/tests/comparison/constants.rs`, and
-  `tests/cases/reviews/constant_between_random_terms_is_match.py`
+  `tests/cases/comparison/constant_between_random_terms_is_match.py`

@@ -8,4 +8,4 @@
   field for the candidate alone, and otherwise a match. The concurrency test counts it.
 - **Rejected:** Requiring only that the concurrent replay showed the same field. The gate still failed in 2 of 3 runs.
 - **Cost:** A value that leaks into responses fails the gate only from 24 requests, or through the route's coverage.
-- **Test:** `tests/cases/reviews/added_cache_fails_gate_under_concurrency.py`
+- **Test:** `tests/cases/concurrency/added_cache_fails_gate_under_concurrency.py`

@@ -8,7 +8,6 @@
   matches.
 - **Rejected:** Names, which caused USER-2. Accepting any number that fits into the latency, which a small random amount
   does too.
-- **Remains:** A duration that changes by less than the rest of the request takes, and by more than it varies, needs a
-  `generated` rule.
+- **Remains:** A duration that covers only a part of the sides' difference in speed needs a `generated` rule.
 - **Test:** `a_number_may_differ_by_as_much_as_the_latency_and_not_otherwise` in
-  `crates/diff/tests/comparison/constants.rs`, and `tests/cases/reviews/faster_candidate_mismatches_in_timing_field.py`
+  `crates/diff/tests/comparison/constants.rs`, and `tests/cases/comparison/faster_candidate_mismatches_in_timing_field.py`

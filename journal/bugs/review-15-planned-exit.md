@@ -5,4 +5,4 @@
   uncompared exit.
 - **Cause:** The fix of VERDICT-9 made every exit an effect.
 - **Fix:** An exit with status 0 is none.
-- **Test:** `tests/cases/reviews/planned_exit_fails_own_version.py`
+- **Test:** `tests/cases/failover/planned_exit_fails_own_version.py`

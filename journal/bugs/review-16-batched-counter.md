@@ -5,4 +5,4 @@
 - **Cause:** The fix of RECORD-2. The sides' timers fire in different rounds, and the control's own variation counted
   only between rounds with equal inputs.
 - **Fix:** It counts between any two rounds that both have new processes, or both have not.
-- **Test:** `tests/cases/reviews/batched_counter_is_inconclusive.py`
+- **Test:** `tests/cases/background/batched_counter_is_inconclusive.py`

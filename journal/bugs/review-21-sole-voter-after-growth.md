@@ -13,4 +13,4 @@ the log's end uses the same decision.
 **Cost.** A sole voter that reboots with a file that lists further nodes waits until they answer, and none holds another cluster's data,
 or needs `--trust-disk`. With a file that lists only itself, it still cannot know that the group has grown.
 
-**Tests.** `a_disk_from_before_the_growth_does_not_lead_alone`, `reviews/grown_founder_becomes_sole_voter.py`.
+**Tests.** `a_disk_from_before_the_growth_does_not_lead_alone`, `log/grown_founder_becomes_sole_voter.py`.

@@ -13,4 +13,4 @@ counts only if the asking replica has it as a member.
 
 **Cost.** One more call per peer every 3 s, on a replica without a leader.
 
-**Tests.** `the_membership_of_another_group_removes_no_replica`, `reviews/foreign_group_evicts_segments.py`.
+**Tests.** `the_membership_of_another_group_removes_no_replica`, `log/foreign_group_evicts_segments.py`.

@@ -24,5 +24,5 @@ controller's check to each shard without a fingerprint, and exit with 2. So befo
 
 **Limits.** A controller whose configuration lists only the duplicate's nodes cannot tell.
 
-**Tests.** `two_groups_of_one_name_exchange_no_entries`, `reviews/empty_founder_joins_with_own_group.py`,
-`commands_refuse_a_new_shard_while_another_log_node_may_hold_its_captures`, `reviews/export_reads_duplicate_group.py`.
+**Tests.** `two_groups_of_one_name_exchange_no_entries`, `log/empty_founder_joins_with_own_group.py`,
+`commands_refuse_a_new_shard_while_another_log_node_may_hold_its_captures`, `log/export_reads_duplicate_group.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A node that restarts while any shard lacks a quorum is not ready until that shard has answered.
 
-**Test.** `an_emptied_node_is_not_ready_until_it_runs_every_shard`, `reviews/ready_before_added_shard_starts.py`.
+**Test.** `an_emptied_node_is_not_ready_until_it_runs_every_shard`, `log/ready_before_added_shard_starts.py`.

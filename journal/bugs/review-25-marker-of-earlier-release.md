@@ -12,4 +12,4 @@ starting node has a marker before it has an owner.
 **Cost.** Where nodes share a host, those not yet upgraded consult their peers at their next start. Comparing the directories' names was rejected,
 since a link can hide the name.
 
-**Test.** `a_claim_removes_the_marker_of_a_release_that_records_no_owner`, `reviews/stale_directory_of_earlier_release.py`.
+**Test.** `a_claim_removes_the_marker_of_a_release_that_records_no_owner`, `log/stale_directory_of_earlier_release.py`.

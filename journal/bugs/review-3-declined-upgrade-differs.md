@@ -5,4 +5,4 @@
   mismatches without a control.
 - **Cause:** The recorder saves no `Upgrade` field, and the interceptor kept it.
 - **Fix:** `upgrade` is skipped as a transport header, as for CONNECT-18.
-- **Test:** `tests/cases/reviews/declined_upgrade_is_a_call_difference.py`
+- **Test:** `tests/cases/connectors/declined_upgrade_is_a_call_difference.py`

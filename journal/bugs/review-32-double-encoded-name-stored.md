@@ -9,4 +9,4 @@
   are exempt.
 - **Still open:** Other charsets, such as Windows-1251, are not restored. Their bytes are mostly letters, which are tokenized.
 - **Test:** `tokens::utf8_that_was_read_as_latin1_has_the_token_of_its_original` in `crates/masking/tests`.
-  `reviews/double_encoded_name_stored.py`.
+  `masking/double_encoded_name_stored.py`.

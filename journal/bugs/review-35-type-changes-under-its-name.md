@@ -12,4 +12,4 @@
   state file has version 3.
 - **Test:** `divergence::a_type_that_changes_under_its_name_ends_the_log_before_a_value_is_stored`, which replaces the test
   of the syntax check, `a_type_that_changes_while_the_node_is_stopped_masks_no_earlier_value`, and
-  `reviews/composite_attribute_change_leaks_values.py`.
+  `masking/composite_attribute_change_leaks_values.py`.

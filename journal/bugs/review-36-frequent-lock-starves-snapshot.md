@@ -11,4 +11,4 @@
 - **Cost:** Four more statements for each query of a dump, in the same round trip. DDL during a dump can fail the restore,
   as it could since DATABASE-2. Before release 14, a large table that is often locked still fails the snapshot.
 - **Test:** `production_conflicts::a_table_that_production_keeps_locked_does_not_hold_up_the_schema_dump`,
-  `a_table_that_production_often_locks_is_copied_in_parts_and_in_order`, and `reviews/frequent_lock_starves_snapshot.py`.
+  `a_table_that_production_often_locks_is_copied_in_parts_and_in_order`, and `database/frequent_lock_starves_snapshot.py`.

@@ -8,4 +8,4 @@
   read is cancelled, and the snapshot's error has the server's message, which names the function.
 - **Cost:** A blocked lock request waits one more round trip. Without the privilege, a conflict fails the snapshot.
 - **Test:** `production_conflicts::a_snapshot_without_a_lock_conflict_needs_no_privilege_to_terminate`, and
-  `reviews/snapshot_needs_terminate_privilege.py`.
+  `database/snapshot_needs_terminate_privilege.py`.

@@ -8,4 +8,4 @@
   would hide a job that only the candidate has.
 - **Cost:** If both sides have such a job, a wrong key of the same template is not noticed while the copy lacks it.
 - **Test:** `pool::tests::a_removal_that_found_nothing_is_reported_only_if_the_other_side_makes_none_like_it`, and
-  `reviews/background_no_op_removal_fails_gate.py`.
+  `background/background_no_op_removal_fails_gate.py`.

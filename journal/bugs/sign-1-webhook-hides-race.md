@@ -6,4 +6,4 @@
 - **Cause:** Any request that the replay reordered with a related write was exempt from the sign test.
 - **Fix:** Only reads are exempt. A faster write that depends on another session's write can still be counted, as before
   AUDIT-10.
-- **Test:** `tests/cases/reviews/webhook_hides_race.py`
+- **Test:** `tests/cases/concurrency/webhook_hides_race.py`

@@ -5,4 +5,4 @@
   range's gate, with 50 cases against 0.
 - **Cause:** The end of that work was estimated only from production's delay.
 - **Fix:** A request is also exempt if a side made a call for an earlier request of its session after it was sent.
-- **Test:** `tests/cases/reviews/slower_late_work_fails_gate.py`
+- **Test:** `tests/cases/background/slower_late_work_fails_gate.py`

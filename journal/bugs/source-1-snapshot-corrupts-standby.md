@@ -13,4 +13,4 @@
   With that path forced on a primary, 62 of 67 snapshot, follower and migration tests passed. The other five expect a read to be repeated in a new session.
   A standby that is already damaged must be rebuilt.
 - **Test:** `standby_sources::a_snapshot_during_an_open_subtransaction_leaves_the_standbys_rows_intact`,
-  `source/snapshot_corrupts_standby.py` and `source/schema_check_corrupts_standby.py`
+  `database/snapshot_corrupts_standby.py` and `database/schema_check_corrupts_standby.py`

@@ -7,4 +7,4 @@
 - **Not covered:** The comparison is skipped if that connection is refused. Until the next check, the log lacks the new primary's commits.
 - **Cost:** One short replication connection for each check. The promotion of a followed standby now reloads the follower.
 - **Test:** `standby_sources::the_follower_reloads_after_a_switchover_that_leaves_the_former_primary_running`, and
-  `source/follower_stays_on_former_primary.py`
+  `database/follower_stays_on_former_primary.py`

@@ -5,4 +5,4 @@
 - **Cause:** `load_cluster` stamps a generation with the cluster's time.
 - **Rejected:** Refusing a standby without a WAL receiver, which leaves an even older generation in use. Using the last replayed
   commit's time, which is old on an idle primary too. Neither supplies the rows. No fix was attempted.
-- **Test:** `source/stale_standby_gives_current_generation.py`, which is expected to fail
+- **Test:** `database/stale_standby_gives_current_generation.py`, which is expected to fail

@@ -5,4 +5,4 @@
 - **Cause:** The watermark advances with the upstream's keepalives, and a standby cannot tell whether its upstream is the primary.
 - **Rejected:** Ignoring keepalives, which stops the watermark of every standby of an idle primary. Ending the log at a late commit,
   after which such a regression matches too. No fix was attempted.
-- **Test:** `source/cascaded_standby_advances_watermark.py`, which is expected to fail
+- **Test:** `database/cascaded_standby_advances_watermark.py`, which is expected to fail

@@ -6,4 +6,4 @@
 - **Fix:** The copy starts again with a new transaction snapshot, for three attempts in all. The error names lock conflicts.
 - **Cost:** Each attempt reads production from the start.
 - **Limits:** A conflict in each attempt fails the generation. So does the first one in a named database while the unnamed one is followed.
-- **Test:** `standby_sources::a_snapshot_from_a_busy_standby_is_repeated_after_a_lock_conflict`, and `source/vacuum_fails_standby_snapshot.py`
+- **Test:** `standby_sources::a_snapshot_from_a_busy_standby_is_repeated_after_a_lock_conflict`, and `database/vacuum_fails_standby_snapshot.py`

@@ -4,4 +4,4 @@
 - **How it showed:** A correct candidate that took 20 ms longer had 96 against 0 in the sign test.
 - **Cause:** The fix of RESTORE-7 found the control's duration, one digit, inside an order's ID.
 - **Fix:** Only values of 4 characters or more are searched for.
-- **Test:** `tests/cases/reviews/duration_in_stub_call_fails_gate.py`
+- **Test:** `tests/cases/comparison/duration_in_stub_call_fails_gate.py`

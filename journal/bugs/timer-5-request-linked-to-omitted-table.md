@@ -5,4 +5,4 @@
 - **Cause:** The lane declines such a request (PATCH-1), and the concurrent replay's match stands.
 - **Fix:** None. Executing it anyway gave the false mismatches of PATCH-1. A lane would have to know which tables the
   candidate reads.
-- **Test:** the expected failure `tests/cases/reviews/request_linked_to_omitted_table_matches.py`
+- **Test:** the expected failure `tests/cases/replay/request_linked_to_omitted_table_matches.py`

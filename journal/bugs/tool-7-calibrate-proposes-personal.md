@@ -7,4 +7,4 @@
   capture no longer has the password, so a text of six or more characters in a body with a redacted field needs `--keep-unknown`.
 - **Cost:** A harmless text beside a password, such as a plan's name, is listed and not proposed.
 - **Test:** `samples::calibration_proposes_no_coordinate_one_time_code_or_name` in `crates/shadowtee/tests/database`,
-  and `tests/cases/tools/calibrate_proposes_personal_values.py`.
+  and `tests/cases/operations/calibrate_proposes_personal_values.py`.

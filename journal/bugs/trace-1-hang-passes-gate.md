@@ -6,4 +6,4 @@
 - **Cause:** The restart of an unresponsive service was no effect. Its requests matched alone, and all of one hang
   counted as one case of the sign test.
 - **Fix:** Such a restart counts as a crash, unless the worker, a store or an interceptor paused meanwhile.
-- **Test:** `tests/cases/core/connection_leak_hang_passes_gate.py`
+- **Test:** `tests/cases/failover/connection_leak_hang_passes_gate.py`

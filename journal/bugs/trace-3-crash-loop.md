@@ -11,4 +11,4 @@
 - **Failed attempt:** Only the first of these: under load the crash was noticed after the request had been cleared, and
   the partition started 21 times.
 - **Cost:** Up to four attempts of twice `startup_timeout` each.
-- **Test:** `tests/cases/core/crash_loop_stops_run.py`
+- **Test:** `tests/cases/failover/crash_loop_stops_run.py`

@@ -8,6 +8,6 @@
 - **Fix:** A server error of production does not count. The backoff ends after 5 s of recorded time, and skips no
   verification on a route that a lane has ever reproduced.
 - **Cost:** One lane execution every 5 s for a route that lanes never reproduce.
-- **Test:** `tests/cases/core/production_outage_turns_off_lanes.py`, and
+- **Test:** `tests/cases/failover/production_outage_turns_off_lanes.py`, and
   `useless_lane_executions_skip_neither_later_requests_nor_the_matches_of_a_reproduced_route` in
   `crates/replay/src/routes.rs`

@@ -7,4 +7,4 @@
 - **Fix:** The replay of a saved range waits up to `max_lag` for the node. After that, and in a live run, such a
   verification is `state`.
 - **Cost:** During an outage of the snapshot node, a live run's sampled matches are inconclusive.
-- **Test:** `tests/cases/core/snapshot_node_outage_passes_range_replay.py`
+- **Test:** `tests/cases/failover/snapshot_node_outage_passes_range_replay.py`

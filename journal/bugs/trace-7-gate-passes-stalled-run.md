@@ -7,4 +7,4 @@
 - **Fix:** One pending request fails the gate if the run was cancelled, has a problem, or has an end and has not finished.
 - **Cost:** A cancelled run with pending requests must be replayed again for a release.
 - **Test:** `pending_requests_fail_the_gate_unless_they_are_the_newest_of_a_healthy_live_run` in
-  `crates/report/tests/report/gate.rs`, and `tests/cases/promises/stalled_run_passes_gate.py`.
+  `crates/report/tests/report/gate.rs`, and `tests/cases/failover/stalled_run_passes_gate.py`.

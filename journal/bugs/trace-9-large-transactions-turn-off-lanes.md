@@ -8,4 +8,4 @@
 - **Fix:** A failure after a request was sent counts only against its route. The others block the generation for 60 s,
   and if lanes do not start, a verification is `sandbox_failed`.
 - **Cost:** Where production's changes do not fit a side's schema, lanes start and fail once a minute.
-- **Test:** `tests/cases/core/large_transactions_turn_off_lanes.py`
+- **Test:** `tests/cases/replay/large_transactions_turn_off_lanes.py`

@@ -5,4 +5,4 @@
 - **Cause:** Every round had a clock that stood still.
 - **Fix:** The first server error on a route is repeated once with a running clock. If that is clean, the concurrent
   replay's match stands, or else the verdict is `clock`.
-- **Test:** `tests/cases/user/frozen_clock_fails_a_correct_candidate.py`
+- **Test:** `tests/cases/comparison/frozen_clock_fails_a_correct_candidate.py`

@@ -8,4 +8,4 @@
 - **Rejected:** Any one blamed pair. That made 30% of the regressions beside random words inconclusive.
 - **Cost:** Such a route needs a rule to pass the gate.
 - **Test:** `a_random_value_that_no_format_describes_blames_nobody` in `crates/diff/tests/comparison/random_parts.rs`,
-  and `tests/cases/user/random_non_utf8_body_mismatches_own_version.py`
+  and `tests/cases/comparison/random_non_utf8_body_mismatches_own_version.py`

@@ -16,4 +16,4 @@
   returned a time as it received it, another time gives `masking` even if it has that token, unless it is the current date.
   So does a correct constant date that equals an input (TOKEN-6, open).
 - **Test:** `without_a_control_a_tokenized_time_must_have_the_token_of_a_near_one` in
-  `crates/diff/tests/comparison/masking.rs`, and `tests/cases/user/wrong_tokenized_date_matches_without_control.py`
+  `crates/diff/tests/comparison/masking.rs`, and `tests/cases/comparison/wrong_tokenized_date_matches_without_control.py`

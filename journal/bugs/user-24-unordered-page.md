@@ -8,4 +8,4 @@
   and texts keep their names, so rules still apply.
 - **Cost:** An acceptance of `body[]` as `reordered` no longer covers a nested list.
 - **Test:** `a_shuffled_list_leaves_the_rest_of_its_page_in_order` in `crates/diff/tests/comparison/responses.rs`, and
-  `tests/cases/user/shuffled_list_makes_whole_page_unordered.py`
+  `tests/cases/comparison/shuffled_list_makes_whole_page_unordered.py`

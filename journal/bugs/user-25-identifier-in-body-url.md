@@ -6,4 +6,4 @@
 - **Cause:** Inferred: a bare `id` was learned under the route's last segment, and the same value in the URL was
   skipped.
 - **Fix:** In ae52d3d, whose message does not describe this change. The script has 6 matches on that commit.
-- **Test:** `tests/cases/user/identifier_in_a_body_url_is_not_rewritten.py`
+- **Test:** `tests/cases/comparison/identifier_in_a_body_url_is_not_rewritten.py`

@@ -7,5 +7,5 @@
 - **Fix:** It reads backward in pages, and keeps the newest recording of each distinct call. A 304 finds a 200 that was read after it.
 - **Cost:** A partition's start takes up to 2 s longer, and may read tiered objects.
 - **Not fixed:** What those 2 s do not reach. Records are compressed and have no route in their header, so the log cannot index them by it.
-- **Test:** `core/busy_route_displaces_token_recording.py`, and `a_response_outlasts_the_polls_that_find_it_unmodified` in
+- **Test:** `connectors/busy_route_displaces_token_recording.py`, and `a_response_outlasts_the_polls_that_find_it_unmodified` in
   `crates/interceptor/src/context_free.rs`.

@@ -6,4 +6,4 @@
 - **Cause:** A partition starts with the newest 1,024 context-free calls of all routes together. The log's index has no
   route.
 - **Fix:** None; it was not attempted.
-- **Test:** the expected failure `tests/cases/core/busy_route_displaces_token_recording.py`
+- **Test:** the expected failure `tests/cases/connectors/busy_route_displaces_token_recording.py`

@@ -6,4 +6,4 @@
   the candidate was given the control's URL.
 - **Fix:** Only the key is learned (see VERDICT-2), and a value without a counterpart is translated term by term.
 - **Test:** `each_side_gets_its_own_key_back_in_a_url_that_has_a_known_key` in
-  `crates/diff/tests/comparison/random_parts.rs`, and `tests/cases/workloads/location_identifier_false_mismatch.py`
+  `crates/diff/tests/comparison/random_parts.rs`, and `tests/cases/comparison/location_identifier_false_mismatch.py`

@@ -7,4 +7,4 @@
 - **Fix:** Every match that has a tolerated time or a value taken as noise is now sampled: the first 32 of a route, and
   1%.
 - **Cost:** Up to 32 further session replays for each route.
-- **Test:** `tests/cases/workloads/shifted_constant_time_is_match.py`
+- **Test:** `tests/cases/comparison/shifted_constant_time_is_match.py`

@@ -6,5 +6,5 @@
 - **Cause:** Inferred from the code: another session's insert that differed only in a client's key was taken for the
   request's own transaction, so the patch got that row's key.
 - **Fix:** Among up to eight equal transactions, the one with the fewest other keys is taken.
-- **Test:** `tests/cases/promises/ignored_column_has_no_patch.py` then passed 10 of 10 runs. No test shows it
+- **Test:** `tests/cases/replay/ignored_column_has_no_patch.py` then passed 10 of 10 runs. No test shows it
   deterministically.

@@ -5,14 +5,14 @@ import subprocess
 import time
 import tomllib
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
 import tomli_w
 from harness.cluster import Cluster, write_fixed_key
 from harness.host import Host, find_free_port, show_progress, stop_process
-from scoring import RegressionFields, Truth, VerdictLine
+from scoring import Miss, RegressionFields, Score, Truth, VerdictLine
 
 GATEWAY_COUNT = 3
 ACTIONS = ["keep", "tokenize", "redact"]
@@ -69,6 +69,14 @@ def build_config(service: Service, gateway_count: int) -> dict[str, Any]:
         "controller": describe_nodes("controller", 1),
         "worker": {"worker-0": {}, "worker-1": {}},
     }
+
+
+def merge_settings(config: dict[str, Any], settings: dict[str, Any]) -> None:
+    for key, value in settings.items():
+        if isinstance(value, dict):
+            merge_settings(config.setdefault(key, {}), value)
+        else:
+            config[key] = value
 
 
 def apply_review(policy: dict[str, Any], review: dict[str, Any]) -> None:
@@ -167,6 +175,19 @@ class ServiceCluster(Cluster):
         path = self.save_output(arguments, f"verdicts-{name}.jsonl", timeout=None)
         with path.open("rb") as lines:
             yield from map(json.loads, lines)
+
+    def score_verdicts(
+        self, service_name: str, name: str, run_number: int, truth: Truth, *, is_regressed: bool
+    ) -> tuple[Score, list[Miss]]:
+        """Check the run's verdicts against `truth`, and save the misses as `misses-NAME.jsonl`."""
+        if not is_regressed:
+            truth = {request_id: item.remove_regressions() for request_id, item in truth.items()}
+        score, fields = Score(), self.service.regressions if is_regressed else {}
+        lines = self.read_verdicts(run_number, name)
+        misses = score.add_service(service_name, fields, truth, lines)
+        miss_lines = (f"{json.dumps(asdict(miss))}\n" for miss in misses)
+        self.write_file(f"misses-{name}.jsonl", "".join(miss_lines))
+        return score, misses
 
     def read_report(self, run_number: int, name: str) -> Any:
         """Save the run's report as `report-NAME.FORMAT`, and return its JSON."""

@@ -10,7 +10,7 @@ from delivery.features import DEFAULT_FEATURES, FEATURES
 
 # It is scored separately, and the targets do not apply to it.
 NO_CONTEXT = "pantry-no-context"
-SERVICES = ["delivery", "checkout", "pantry", "kiosk", NO_CONTEXT]
+SERVICES = ["delivery", "checkout", "orders", "pantry", "kiosk", NO_CONTEXT]
 RUNS = ["live-unchanged", "live-regressed", "later-unchanged", "later-regressed"]
 SELF_COMPARISON = "live-production"
 FULL_DEFAULTS = {"services": SERVICES, "runs": RUNS, "seconds": 120}
@@ -63,7 +63,9 @@ def build_parser() -> argparse.ArgumentParser:
     add_option("--seed", type=int, default=1)
     add_option("--seconds", type=int, help="of traffic for each service; default: 120")
     add_option(
-        "--rate", type=int, help="requests per second; default: 200, `checkout` 500, `kiosk` 10"
+        "--rate",
+        type=int,
+        help="requests per second; default: 200, `checkout` 500, `orders` 50, `kiosk` 10",
     )
     add_option("--gateway-count", type=int, default=GATEWAY_COUNT)
     add_option("--program-directory", type=Path, default="target/release")

@@ -7,15 +7,16 @@ import sys
 import tempfile
 import time
 from argparse import Namespace
-from dataclasses import asdict, dataclass
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from cluster import Service, ServiceCluster
+from cluster import Service, ServiceCluster, merge_settings
 from delivery_service import start_delivery
 from harness.host import Host, select_ports, show_progress
 from kiosk_service import start_kiosk
 from options import NO_CONTEXT, SELF_COMPARISON, parse_arguments
+from orders_service import start_orders
 from scoring import Score, Truth, check_gate, format_misses
 from services import start_checkout, start_pantry
 
@@ -46,17 +47,11 @@ def start_service(host: Host, name: str, arguments: Namespace) -> Service:
         return start_kiosk(host, seed, seconds, **rate)
     if name == "checkout":
         return start_checkout(host, arguments.program_directory, seed, seconds, **rate)
+    if name == "orders":
+        return start_orders(host, arguments.program_directory, seed, seconds, **rate)
     # Calls without context replay slowly, as unanswered ones are retried.
     duration = seconds // 4 if name == NO_CONTEXT else seconds
     return start_pantry(host, seed, duration, **rate, has_context=name != NO_CONTEXT)
-
-
-def merge_settings(config: dict[str, Any], settings: dict[str, Any]) -> None:
-    for key, value in settings.items():
-        if isinstance(value, dict):
-            merge_settings(config.setdefault(key, {}), value)
-        else:
-            config[key] = value
 
 
 def get_candidate(service: Service, run_name: str) -> str:
@@ -105,17 +100,11 @@ def score_run(
     truth: Truth,
     arguments: Namespace,
 ) -> RunResult:
-    """Score a run of the service `name`, print its misses, and save them as `misses-RUN.jsonl`."""
-    service, is_regressed, score = cluster.service, run_name.endswith("regressed"), Score()
-    if not is_regressed:
-        truth = {request_id: request.remove_regressions() for request_id, request in truth.items()}
-    fields, lines = (
-        service.regressions if is_regressed else {},
-        cluster.read_verdicts(run_number, run_name),
+    """Score a run of the service `name`, and print its misses."""
+    service, is_regressed = cluster.service, run_name.endswith("regressed")
+    score, misses = cluster.score_verdicts(
+        name, run_name, run_number, truth, is_regressed=is_regressed
     )
-    misses = score.add_service(name, fields, truth, lines)
-    miss_lines = (f"{json.dumps(asdict(miss))}\n" for miss in misses)
-    cluster.write_file(f"misses-{run_name}.jsonl", "".join(miss_lines))
     gate = cluster.read_report(run_number, run_name)["gate"]
     if run_name == SELF_COMPARISON or arguments.short:
         failures = score.list_short_run_failures()

@@ -13,6 +13,7 @@ from pantry import traffic as pantry_traffic
 from scoring import CHECKOUT_REGRESSIONS, Truth, build_checkout_truth
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
+EXAMPLES_DIRECTORY = SOURCE_DIRECTORY.parents[1] / "examples"
 SAMPLE_SECONDS = 10
 # A sandbox does not follow a symbolic link that leads out of its mounts.
 PYTHON_PREFIX = Path(sys.prefix).resolve()

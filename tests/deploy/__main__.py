@@ -23,6 +23,11 @@ POD_COUNT = 8
 CONFIG = f"""capture.allow_swap = true
 storage.closing_lag = "3s"
 replay.candidate = "v2"
+replay.control = "v1"
+[service.v1]
+command = ["/usr/bin/python3", "{SERVICE_PATH}"]
+mounts = ["{SERVICE_PATH}"]
+port = 9000
 [service.v2]
 command = ["/usr/bin/python3", "{SERVICE_PATH}"]
 mounts = ["{SERVICE_PATH}"]
@@ -71,7 +76,7 @@ def check_monitoring(stack: ExitStack, directory: Path, config_option: str) -> N
     targets = [f"{get_pod_address(f'shadow-controller-{index}')}:7490" for index in range(3)]
     monitoring.start_prometheus(stack, directory, targets)
     wait_until("the cluster is healthy", lambda: run_command("shadowtee", "status", config_option))
-    run_command("shadowtee", "run", "start", "--no-control", config_option)
+    run_command("shadowtee", "run", "start", config_option)
 
     def has_match() -> bool:
         urlopen("http://127.0.0.1:8080/a").close()

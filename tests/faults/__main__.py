@@ -25,9 +25,9 @@ from faults import observation, records, workload
 from faults.checker import has_failed
 from faults.clients import count_answers
 from faults.deployment import Deployment
+from faults.follow_checker import create_checker
 from faults.follower import FollowerDeployment, SnapshotInjector
 from faults.injection import AgentInjector, ControllerInjector, Fault
-from faults.lane_checker import create_checker
 from faults.machines import enter_namespaces
 from faults.scaling import LogScaler, WorkerScaler
 
@@ -150,8 +150,8 @@ def report_result(directory: Path, size: Size, timings: dict[str, Any]) -> int:
     if not result["disclosed_read_count"]:
         show_progress("no verdict has the candidate's `disclosed` field, so P4 was not checked")
         return 2
-    if result.get("lane_verdict_count") == 0:
-        show_progress("`lane_verdict_count` is 0, so no lane was checked")
+    if result.get("followed_verdict_count") == 0:
+        show_progress("`followed_verdict_count` is 0, so no state of production was checked")
         return 2
     return 0
 

@@ -13,7 +13,7 @@ from faults.coverage import measure_coverage_loss
 from faults.injection import Fault
 
 PROMISES = ["P1", "P2", "P3", "P4", "P5"]
-# In place of a promise: a fault may make a verdict inconclusive, but never wrong.
+# In place of a promise: a loss may make a verdict inconclusive, but nothing makes it wrong.
 VERDICTS = "Verdicts"
 # A slower request was blocked, unless the control's requests were slow at the same time.
 BLOCKED_SECONDS = 3
@@ -22,6 +22,13 @@ SLOW_CONTROL_SECONDS = 1
 PROXY_STARTUP_SECONDS = 10
 MAX_EXAMPLE_COUNT = 3
 DROP_REASONS_AFTER_SAVING = {"retention_expired", "shadow_lag", "overlay_lost", "unreplayable"}
+
+# These name a loss in the capture. No fault of the replay justifies an inconclusive verdict.
+LOSS_REASONS = {"incomplete_recording", "session_gap", "stale_state", "uncertain_order"}
+# Of the requests whose sessions were saved whole up to them, this share must get a correct verdict.
+MIN_CORRECT_RATIO = 0.8
+# The same, without those whose verdicts name a loss.
+MIN_CORRECT_RATIO_WITHOUT_LOSSES = 0.99
 
 
 def has_failed(result: dict[str, Any]) -> bool:
@@ -62,6 +69,9 @@ class Checker:
         self.saved_ids: set[str] = set()
         self.compared_ids: set[str] = set()
         self.control_ids: set[str] = set()
+        self.correct_ids: set[str] = set()
+        # Those whose verdicts have one of `LOSS_REASONS`.
+        self.loss_ids: set[str] = set()
         self.inconclusive_counts: Counter[str] = Counter()
         self.call_counts: Counter[str] = Counter()
 
@@ -211,16 +221,42 @@ class Checker:
             if verdict["verdict"] == "inconclusive":
                 kinds[f"inconclusive_{verdict['reason']}"] += 1
                 self.inconclusive_counts[verdict["reason"]] += 1
+                if verdict["reason"] in LOSS_REASONS:
+                    self.loss_ids.add(request_id)
                 continue
             expected_regressions = self.list_expected_regressions(step)
             expected = ("mismatch" if expected_regressions else "match", expected_regressions)
             is_correct = (verdict["verdict"], regressions) == expected
             kinds["correct" if is_correct else "wrong"] += 1
+            if is_correct:
+                self.correct_ids.add(request_id)
             evidence = f"{request_id} at {verdict['time']}: {verdict['differences']}"
             self.require(is_correct, VERDICTS, f"a {verdict['verdict']} is wrong", evidence)
         self.statistics["disclosed_read_count"] = kinds.pop("disclosed", 0)
         self.statistics["verdicts"] = dict(kinds)
         self.check_reads(observations)
+
+    def check_correct_ratios(self) -> None:
+        """A fault may cost time. A request that it has left intact must still get its verdict."""
+
+        def is_intact(request_id: str) -> bool:
+            session, step = split_request_id(request_id)
+            steps = (item for item in workload.STEPS if item <= step)
+            return all(f"{session}-{item}" in self.saved_ids for item in steps)
+
+        intact_ids = set(filter(is_intact, self.saved_ids))
+        for name, request_ids, min_ratio in [
+            ("correct_ratio", intact_ids, MIN_CORRECT_RATIO),
+            (
+                "correct_ratio_without_losses",
+                intact_ids - self.loss_ids,
+                MIN_CORRECT_RATIO_WITHOUT_LOSSES,
+            ),
+        ]:
+            missed_ids = sorted(request_ids - self.correct_ids)
+            ratio = self.statistics[name] = round(1 - len(missed_ids) / max(len(request_ids), 1), 4)
+            evidence = f"{name} is {ratio}, not at least {min_ratio}; it misses {missed_ids[:5]}"
+            self.require(ratio >= min_ratio, VERDICTS, "too few verdicts are correct", evidence)
 
     def list_saved_writes(self, request_id: str) -> str:
         session, step = split_request_id(request_id)
@@ -330,6 +366,7 @@ class Checker:
         self.check_containment()
         self.check_captures()
         self.check_verdicts()
+        self.check_correct_ratios()
         self.check_ledger_samples()
         self.check_totals()
         for line in self.read_lines("stalls.txt"):

@@ -1,4 +1,4 @@
-"""A deployment whose snapshot node follows production, which gives the workers lanes."""
+"""A deployment whose snapshot node follows production, so that the workers have its states."""
 
 from collections.abc import Callable
 from pathlib import Path
@@ -42,7 +42,7 @@ class FollowerDeployment(Deployment):
             },
         }
         for role, service in config["service"].items():
-            service["command"][-2:] = ["faults.lane_service", role]
+            service["command"][-2:] = ["faults.follow_service", role]
         # With a `data_directory` of its own, the workers get its files only over the network.
         node_config = config | {"cluster": config["cluster"] | {"data_directory": str(node.disk)}}
         (self.host.directory / CONFIG_FILE_NAME).write_text(tomli_w.dumps(node_config))

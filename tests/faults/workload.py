@@ -39,7 +39,7 @@ CALL_STEP = "g"
 # At these steps the candidate repeats `history` in a field that production lacks. The difference
 # carries the candidate's own record out of the sandbox, whatever the comparison of `history` says.
 DISCLOSING_STEPS = "ehl"
-# With lanes, the candidate stores this value in the column `writer` at this step, the last write.
+# With a change log, the candidate stores this value in `writer` at this step, the last write.
 DIFFERING_STEP, DIFFERING_WRITER = "k", "candidate"
 
 SENSITIVE_VALUES = {

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from .cluster import StoredCluster
+from .test_files import check_test_file, write_test_file
 from .writer import STATE_NAMES, write_fixture
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
@@ -61,6 +62,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", type=Path, default="target/release/shadowtee")
     parser.add_argument("--write", metavar="VERSION", help="first writes this release's fixture")
+    parser.add_argument(
+        "--write-test-file", metavar="FORMAT_VERSION", help="first writes this release's test file"
+    )
     arguments = parser.parse_args()
     program = arguments.program.resolve()
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
@@ -70,9 +74,15 @@ def main() -> None:
         if arguments.write:
             archive = FIXTURE_DIRECTORY / f"{arguments.write}.tar.xz"
             write_fixture(program, scratch_directory, archive)
+        if arguments.write_test_file:
+            path = FIXTURE_DIRECTORY / f"version-{arguments.write_test_file}.shadowtee"
+            write_test_file(program, scratch_directory, path)
         archives = sorted(FIXTURE_DIRECTORY.glob("*.tar.xz"))
-        if not archives:
-            sys.exit(f"{FIXTURE_DIRECTORY} has no fixture")
+        test_files = sorted(FIXTURE_DIRECTORY.glob("*.shadowtee"))
+        if not archives or not test_files:
+            sys.exit(f"{FIXTURE_DIRECTORY} lacks a fixture")
+        for path in test_files:
+            check_test_file(program, scratch_directory, path)
         for archive in archives:
             check_fixture(program, scratch_directory, archive)
 

@@ -50,9 +50,10 @@ class Cluster:
         """Starts a node with its output in `ROLE.log`. The host stops it on exit."""
         return self.host.start(role, self.program, role, "--name", name, stop_signal=stop_signal)
 
-    def start_all_nodes(self) -> subprocess.Popen[str]:
+    def start_all_nodes(self, *options: str) -> subprocess.Popen[str]:
         """Starts `shadowtee up`, and returns it once the cluster is ready."""
-        process = self.host.start("up", self.program, "up", "--json", stdout=subprocess.PIPE)
+        command = [self.program, "up", "--json", *options]
+        process = self.host.start("up", *command, stdout=subprocess.PIPE)
         if not (process.stdout and process.stdout.readline()):
             raise RuntimeError((self.directory / "up.log").read_text())
         return process

@@ -8,13 +8,21 @@ from collections import Counter
 from collections.abc import Iterator
 
 from promises.evidence import Evidence, get_request_id, overlaps_outage
-from promises.plan import RUNS
+from promises.plan import REPLAYS, RUNS
 from promises.planted import KEPT_MARKER, find_values
 from promises.records import Json, parse_records
 
 # Every fault lasts at least this long, so a request that waits for one can exceed it.
 MAX_LATENCY_SECONDS = 1
 RECOVERED_SECONDS = 10
+# These name a gap in the captures or a failure of production. No other reason is justified.
+LOSS_REASONS = {
+    "incomplete_recording",
+    "production_failed",
+    "session_gap",
+    "stale_state",
+    "uncertain_order",
+}
 
 
 def list_protected_requests(evidence: Evidence) -> list[Json]:
@@ -225,6 +233,18 @@ def check_verdicts(evidence: Evidence) -> Iterator[str]:
                     f"{run}: {request['id']} {request['target']} with regression "
                     f"{request['regression']} is a {verdict['verdict']}: {verdict['differences']}"
                 )
+
+
+def check_reproduction(evidence: Evidence) -> Iterator[str]:
+    """An unchanged version differs from production only after a loss that the verdict names.
+
+    A replay that omits or reorders a request changes both sides alike, so it gives no mismatch.
+    """
+    for run in REPLAYS:
+        for verdict in evidence.verdicts[run]:
+            if verdict["verdict"] == "inconclusive" and verdict["reason"] not in LOSS_REASONS:
+                request_id = verdict["headers"]["x-request-id"]
+                yield f"{run}: {request_id} is {verdict['reason']}: {verdict['differences']}"
 
 
 def check_recovery(evidence: Evidence) -> Iterator[str]:

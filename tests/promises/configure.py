@@ -43,7 +43,7 @@ def build_configuration(plan: Plan, host: str, arguments: argparse.Namespace) ->
     service_directory = f"{plan.directory}/shop"
     services = {
         version: {
-            "command": ["/usr/bin/python3", f"{service_directory}/service.py"],
+            "command": [settings.SERVICE_INTERPRETER, f"{service_directory}/service.py"],
             "mounts": [service_directory],
             "port": SERVICE_PORT,
             "environment": {"SHOP_VERSION": version},

@@ -134,6 +134,9 @@ CORRUPTIONS: dict[Check, list[Corruption]] = {
         lambda e: find_verdict(e, '"verdict": "match"').update(verdict="mismatch"),
         lambda e: find_verdict(e, '"verdict": "mismatch"').update(verdict="match"),
     ],
+    checks.check_reproduction: [
+        lambda e: e.verdicts["repeated"][0].update(verdict="inconclusive", reason="budget")
+    ],
     checks.check_recovery: [lambda e: e.verdicts["live"].clear()],
     checks.check_nodes_and_commands: [lambda e: e.list_commands("live_gate")[0].update(status=0)],
 }

@@ -6,16 +6,14 @@ import signal
 import socket
 import subprocess
 import time
-from collections import Counter
 
 from promises.node import (
     Node,
     list_descendants,
     read_network_namespace,
-    read_parent_id,
     send_signal,
 )
-from promises.plan import CONTROLLER_PORT, SNAPSHOT_PORT, Fault, Plan
+from promises.plan import CONTROLLER_PORT, SERVICE_INTERPRETER, SNAPSHOT_PORT, Fault, Plan
 
 SANDBOX_COMMANDS = {"database": "postgres: ", "helper": "shadowtee sandbox helper"}
 
@@ -37,14 +35,12 @@ def disturb_sandboxes(node: Node, fault: Fault) -> None:
         pause_processes(process_ids[::3], fault.duration)
 
 
-def kill_lane(node: Node) -> None:
-    """Kills every process in the sandbox of the worker's oldest lane."""
-    parent_ids = map(read_parent_id, node.list_processes("postgres: shadowtee_admin "))
-    # Only a database that executes requests alone has further sessions, which undo their writes.
-    server_ids = [server_id for server_id, count in Counter(parent_ids).items() if count > 1]
-    if not any(server_ids):
-        raise LookupError(f"{node.host} has no lane; pass --snapshot-method follow")
-    network = read_network_namespace(min(filter(None, server_ids)))
+def kill_executor(node: Node) -> None:
+    """Kills every process in the sandbox of the worker's oldest executor."""
+    service_ids = node.list_processes(f"{SERVICE_INTERPRETER} ")
+    if not service_ids:
+        raise LookupError(f"{node.host} has no executor")
+    network = read_network_namespace(min(service_ids))
     process_ids = list_descendants(node.process.pid)
     send_signal(
         [process_id for process_id in process_ids if read_network_namespace(process_id) == network],
@@ -122,8 +118,8 @@ def inject_fault(plan: Plan, fault: Fault, nodes: dict[str, Node]) -> None:
         pause_processes([node.process.pid, *list_descendants(node.process.pid)], fault.duration)
     elif action.endswith(tuple(SANDBOX_COMMANDS)):
         disturb_sandboxes(node, fault)
-    elif action == "kill_lane":
-        kill_lane(node)
+    elif action == "kill_executor":
+        kill_executor(node)
     elif action == "drain":
         for arguments in (["--drain", fault.host], []):
             result = plan.run_command(fault.host, "shard", "rebalance", *arguments, timeout=20)

@@ -19,13 +19,6 @@ def list_descendants(process_id: int) -> list[int]:
     return children + [other for child in children for other in list_descendants(child)]
 
 
-def read_parent_id(process_id: int) -> int | None:
-    """Returns None if the process has exited."""
-    with contextlib.suppress(OSError):
-        return int(Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()[1])
-    return None
-
-
 def read_network_namespace(process_id: int) -> str | None:
     """Returns None if the process has exited."""
     with contextlib.suppress(OSError):

@@ -92,8 +92,8 @@ class Observer:
         )
         self.collect_run("live")
         self.record_command("export", "capture", "export")
-        for label, options in REPLAYS.items() if status == 0 else []:
-            replay = ["run", "start", "--range-of", "1", "--candidate", "fixed", "--wait", *options]
+        for label in REPLAYS if status == 0 else []:
+            replay = ["run", "start", "--range-of", "1", "--candidate", "fixed", "--wait"]
             self.record_command("finish", *replay, timeout=DRAIN_TIMEOUT_SECONDS)
             self.collect_run(label)
         self.record_command("ledger", "ledger", "--json")

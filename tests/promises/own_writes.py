@@ -53,8 +53,8 @@ def list_probes(evidence: Evidence) -> Iterator[Probe]:
                 yield Probe(request, prefix == PRODUCTION_ROWS_PREFIX, steps, saved_requests)
 
 
-def count_lane_verdicts(evidence: Evidence) -> int:
-    """Returns how many verdicts of the probes' route the live run's report attributes to lanes."""
+def count_followed_verdicts(evidence: Evidence) -> int:
+    """Returns how many verdicts of the probes' route the live run gave on production's state."""
     routes = json.loads(evidence.get_output("live_report"))["routes"]
     stages = next(route["stages"] for route in routes if route["route"] == "GET /history")
     return int(stages.get("point_in_time", 0))
@@ -63,7 +63,7 @@ def count_lane_verdicts(evidence: Evidence) -> int:
 def check_own_writes(evidence: Evidence) -> Iterator[str]:
     """The candidate reads each earlier saved write once, in order, with the values that it wrote.
 
-    In a lane, production's rows represent those writes, and include those of dropped copies.
+    With a change log, production's rows represent those writes and those of dropped copies.
     """
     production_writes: dict[int, list[Json]] = {}
     for request in map(evidence.requests.__getitem__, evidence.history_rows):
@@ -73,13 +73,13 @@ def check_own_writes(evidence: Evidence) -> Iterator[str]:
         for verdict in evidence.verdicts["live"]
         if verdict["verdict"] != "inconclusive"
     }
-    probes, lane_probe_count = list(list_probes(evidence)), 0
+    probes, row_probe_count = list(list_probes(evidence)), 0
     if not probes:
         yield "no verdict shows what the candidate read"
     for probe in probes:
         request, writes = probe.request, probe.list_saved_writes()
         if probe.has_only_production_rows and evidence.plan.snapshot_method == "follow":
-            lane_probe_count += 1
+            row_probe_count += 1
             rows = production_writes.get(request["session"], [])
             for write in writes:
                 if write not in rows and write["id"] in conclusive_ids:
@@ -89,5 +89,5 @@ def check_own_writes(evidence: Evidence) -> Iterator[str]:
             continue
         if probe.actual_steps != (expected_steps := probe.format_steps(writes)):
             yield f"{request['id']} read {probe.actual_steps}, expected {expected_steps}"
-    if lane_probe_count and lane_probe_count > (verdict_count := count_lane_verdicts(evidence)):
-        yield f"{lane_probe_count} probes read production's rows, but lanes judged {verdict_count}"
+    if row_probe_count and row_probe_count > (verdict_count := count_followed_verdicts(evidence)):
+        yield f"{row_probe_count} probes read production's rows, not {verdict_count} or fewer"

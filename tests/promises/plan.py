@@ -8,11 +8,12 @@ from pathlib import Path
 
 GATEWAY_PORT = 7300
 CONTROLLER_PORT, LOG_PORT, SNAPSHOT_PORT, METRICS_PORT = range(7400, 7404)
+SERVICE_INTERPRETER = "/usr/bin/python3"
 IDLE_TIMEOUT_SECONDS = 40
 # The load has no faults at its start and its end.
 WARMUP_SECONDS, RECOVERY_SECONDS = 25, 45
 # After the live run, each of these replays its captures against a version without regressions.
-REPLAYS = {"fixed": [], "uncontrolled": ["--no-control"]}
+REPLAYS = ["fixed", "repeated"]
 RUNS = ["live", *REPLAYS]
 
 

@@ -10,7 +10,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from .roll import check_roll
+from .running_cluster import check_running_cluster
 from .stored_data import check_stored_data
 
 
@@ -23,7 +23,7 @@ def copy_programs(source_directory: Path, output_directory: Path) -> Path:
 
 
 def main() -> None:
-    checks = {"roll": check_roll, "stored_data": check_stored_data}
+    checks = {"running_cluster": check_running_cluster, "stored_data": check_stored_data}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--old-directory", type=Path, default=".tools/previous-release")
     parser.add_argument("--new-directory", type=Path, default="target/release")

@@ -186,7 +186,7 @@ impl Agent {
             self.apply_settings()?;
             self.accept_tees();
             if let Some((_, settings)) = &self.settings
-                && let Some(SessionKey::Cookie(_)) = settings.capture.session_key
+                && settings.capture.session_key.iter().any(SessionKey::is_cookie)
             {
                 self.gateways.update_tees(self.producers.values().map(|producer| &producer.reader));
             }
@@ -229,7 +229,9 @@ impl Agent {
         let Some((version, settings)) = received else { return Ok(()) };
         match Policy::parse_stored(&settings.policy.text) {
             Ok(policy) => {
-                self.encoder = Some(Encoder::new(&self.key, &policy, self.storage.max_clock_error));
+                let (max_clock_error, session_key) =
+                    (self.storage.max_clock_error, settings.capture.session_key.clone());
+                self.encoder = Some(Encoder::new(&self.key, &policy, max_clock_error, session_key));
                 (self.policy_error, self.dictionary) = (None, None);
             }
             Err(error) => {

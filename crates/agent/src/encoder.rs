@@ -4,7 +4,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use bytes::Bytes;
-use shadowtee_capture::{DropReason, RawCapture, RecordHeader, Timestamp};
+use shadowtee_capture::{DropReason, RawCapture, RecordHeader, SessionHash, Timestamp};
+use shadowtee_config::SessionKey;
 use shadowtee_log::{ClockEstimate, Stamp, encode_record};
 use shadowtee_masking::{CaptureLimits, Key, Masker, Policy};
 
@@ -22,21 +23,34 @@ pub(crate) struct Encoder {
     dictionary: Option<(Bytes, Timestamp)>,
     record: Vec<u8>,
     max_clock_error: Duration,
+    session_key: Vec<SessionKey>,
 }
 
 impl Encoder {
-    pub fn new(key: &Key, policy: &Policy, max_clock_error: Duration) -> Self {
+    pub fn new(
+        key: &Key,
+        policy: &Policy,
+        max_clock_error: Duration,
+        session_key: Vec<SessionKey>,
+    ) -> Self {
         Self {
             masker: Masker::new(key, policy),
             dictionary: None,
             record: Vec::new(),
             max_clock_error,
+            session_key,
         }
     }
 
     /// Returns an encoder with the same key and policy, and no dictionary.
     pub fn fork(&self) -> Self {
-        Self { masker: self.masker.clone(), dictionary: None, record: Vec::new(), ..*self }
+        Self {
+            masker: self.masker.clone(),
+            dictionary: None,
+            record: Vec::new(),
+            session_key: self.session_key.clone(),
+            ..*self
+        }
     }
 
     /// Takes over the unclassified fields that `fork` has seen.
@@ -72,6 +86,11 @@ impl Encoder {
         Stamp { fingerprint: self.masker.fingerprint(), timeline: clock.timeline() }
     }
 
+    /// Returns the session that `capture` continues under a new cookie.
+    pub fn find_previous_session(&self, capture: &RawCapture) -> Option<SessionHash> {
+        shadowtee_tee::find_previous_session(&self.session_key, capture)
+    }
+
     /// Returns the header and the encoding of the masked `capture`.
     pub fn encode(
         &mut self,
@@ -89,7 +108,8 @@ impl Encoder {
         }
         // A restart would read the same capture again, so a panic must cost only that capture.
         let result = catch_unwind(AssertUnwindSafe(|| {
-            self.masker.mask_capture_with_limits(capture, timestamp, limits)
+            let previous_session = self.find_previous_session(capture);
+            self.masker.mask_capture_with_limits(capture, timestamp, previous_session, limits)
         }));
         let mut masked = result
             .map_err(|_| {

@@ -82,6 +82,7 @@ pub(crate) struct Batch {
     pub inbound_sequence: u64,
     /// `None` if the batch is the whole queue.
     pub complete_through: Option<Timestamp>,
+    pub is_whole_queue: bool,
     pub records: Vec<u8>,
 }
 
@@ -163,6 +164,13 @@ where
     pub fn add_queues(&mut self, shard_count: usize) {
         self.queues.resize(shard_count.max(self.queues.len()), Queue::default());
         self.staged.resize(self.queues.len(), Staged::default());
+    }
+
+    /// Restarts the sequence numbers of the empty queues `shards`, and keeps `shard_count` queues.
+    pub fn remove_queues(&mut self, shards: impl Iterator<Item = usize>, shard_count: usize) {
+        shards.for_each(|shard| self.queues[shard] = Queue::default());
+        self.queues.truncate(shard_count);
+        self.staged.truncate(shard_count);
     }
 
     /// Adds `record` to the next [`Outbox::enqueue_staged`]. Returns false if there is no room.
@@ -257,7 +265,7 @@ where
             byte_count -= SEGMENT_HEADER_BYTES + header.byte_count;
             batch.complete_through = (byte_count > 0).then_some(header.complete_through);
         }
-        batch
+        Batch { is_whole_queue: byte_count == 0, ..batch }
     }
 
     /// Removes the records of `shard` before `next_sequence`. Returns when the oldest was queued.

@@ -132,6 +132,16 @@ impl Producer {
         }
     }
 
+    /// Continues with the `kept_splits` of `parent`, because a restore has undone its others.
+    fn remove_splits(&mut self, parent: ShardId, kept_splits: &[Split]) {
+        tracing::warn!(tee = self.reader.name(), %parent, "a restore has undone a split");
+        self.outbox.remove_splits(parent, kept_splits, read_monotonic_clock());
+        let shards = Vec::from_iter(self.outbox.state.routing.table.shards());
+        self.senders.retain(|shard, _| *shard != parent && shards.contains(shard));
+        self.add_senders();
+        self.reporter.reset();
+    }
+
     /// Follows the splits in `table` whose parent has no queued record, and so need not be asked.
     pub fn follow_splits(&mut self, table: &SlotTable) {
         for &split in table.splits() {
@@ -188,6 +198,9 @@ impl Producer {
             capture_count += 1;
             yield_expired_slice();
             self.outbox.state.record_stamp(capture.responded_at);
+            if let Some(marker) = build_rotation_marker(&capture, encoder, clock) {
+                self.stage_gap(marker);
+            }
             if !is_large(&capture) {
                 match self.mask_small_capture(&capture, encoder, clock) {
                     Ok(record_bytes) => {
@@ -342,6 +355,7 @@ impl Producer {
         sender.is_in_flight = true;
         let batch =
             self.outbox.build_batch(shard, sender.get_max_batch_bytes(), self.complete_through);
+        sender.shedder.is_batch_whole_queue = batch.is_whole_queue;
         let header = AppendHeader {
             producer: self.get_id(),
             known_timeline: self.outbox.state.known_timeline,
@@ -354,6 +368,7 @@ impl Producer {
             tee_age: self.reader.get_age(),
             report: needs_report.then(|| report.clone()),
             last_split_time: self.outbox.state.routing.table.get_last_split_time(shard),
+            origin_time: self.outbox.state.routing.table.get_origin(shard).map(|it| it.after),
             ..AppendHeader::default()
         };
         Some(Append { tee: self.reader.producer(), shard, header, batch: batch.records.into() })
@@ -367,6 +382,7 @@ impl Producer {
         let Some(sender) = self.senders.get_mut(&shard) else { return };
         let reply = match result.reply {
             Ok(reply) if reply.is_from_previous_log => return self.reset(),
+            Ok(reply) if reply.has_undone_split => return self.remove_splits(shard, &reply.splits),
             Ok(reply) => reply,
             Err(error) => {
                 if sender.error.is_none() {
@@ -490,6 +506,20 @@ fn build_gap(request: DroppedRequest, encoder: &Encoder, clock: &ClockEstimate) 
         slot: session.slot(),
         session: encoder.masker().derive_session_id(session),
     }
+}
+
+/// Builds the record by which the previous session of `capture` leads to it.
+fn build_rotation_marker(
+    capture: &RawCapture,
+    encoder: &Encoder,
+    clock: &ClockEstimate,
+) -> Option<SessionGap> {
+    let session = encoder.find_previous_session(capture)?;
+    Some(SessionGap {
+        timestamp: clock.convert(capture.responded_at),
+        slot: session.slot(),
+        session: SessionGap::derive_rotation_marker(encoder.masker().derive_session_id(session)),
+    })
 }
 
 fn describe_capture(

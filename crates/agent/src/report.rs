@@ -111,6 +111,11 @@ impl Accounts {
         self.latest_stamped_at = self.latest_stamped_at.max(time.0);
     }
 
+    /// Counts requests that were settled by a shard which a restore has removed.
+    pub fn count_lost_requests(&mut self, request_count: u64) {
+        self.inbound_dropped.add(DropReason::LogLost, request_count);
+    }
+
     pub fn count_drop(&mut self, is_inbound: bool, error: EncodeError) {
         let drops = if is_inbound { &mut self.inbound_dropped } else { &mut self.calls_dropped };
         drops.add(error.reason, 1);

@@ -63,6 +63,23 @@ impl Routing {
         is_new
     }
 
+    /// Removes the splits of `parent` that are not in `kept_splits`, and those of their descendants.
+    /// Returns the shards that they had added.
+    pub fn remove_splits(&mut self, parent: ShardId, kept_splits: &[Split]) -> Vec<ShardId> {
+        let (removed, kept): (Vec<Split>, _) = self.table.splits().iter().partition(|split| {
+            let mut ancestry = self.table.iter_ancestry(split.child);
+            ancestry.any(|it| it.parent == parent && !kept_splits.contains(it))
+        });
+        self.table = self.table.initial_map().into();
+        kept.into_iter().for_each(|split| _ = self.table.add_split(split));
+        for Split { child, .. } in &removed {
+            self.unrouted_ends.remove(child);
+            self.redirected.remove(child);
+            self.moved_drop_counts.remove(child);
+        }
+        removed.into_iter().map(|split| split.child).collect()
+    }
+
     /// Iterates over the shards that get a call without a parent at `timestamp`, in order.
     pub fn iter_broadcast_shards(&self, timestamp: Timestamp) -> impl Iterator<Item = ShardId> {
         let splits = self.table.splits().iter().filter(move |split| split.after < timestamp);

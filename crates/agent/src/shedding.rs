@@ -45,6 +45,9 @@ pub(crate) struct ShardShedder {
     was_growing: bool,
     /// Whether the queue is the backlog of an outage, and has not kept growing since.
     is_recovering: bool,
+    /// Whether the latest batch was the whole queue. The delay is then the shard's latency, as with a
+    /// slow fsync, and fewer sessions would not lower it.
+    pub is_batch_whole_queue: bool,
 }
 
 impl ShardShedder {
@@ -58,6 +61,7 @@ impl ShardShedder {
             offered_rate,
             was_growing,
             is_recovering: false,
+            is_batch_whole_queue: false,
         }
     }
 
@@ -125,7 +129,8 @@ impl ShardShedder {
         let is_growing = growth_rate > 0.0;
         let was_growing = std::mem::replace(&mut self.was_growing, is_growing);
         self.is_recovering &= is_standing && !(was_growing && is_growing);
-        let is_overloaded = is_standing && was_growing && is_growing && excess_ratio > 0.0;
+        let is_backlog_growing = is_standing && was_growing && is_growing;
+        let is_overloaded = is_backlog_growing && excess_ratio > 0.0 && !self.is_batch_whole_queue;
         let sustainable_ratio = self.acknowledged_rate / self.offered_rate.max(1.0);
         let keep_ratio = if is_overloaded || (is_shedding && is_standing) {
             sustainable_ratio * (1.0 - excess_ratio).max(MIN_CORRECTION)
@@ -205,6 +210,26 @@ mod tests {
                 |step| if (50..50 + outage_step_count).contains(&step) { 0.0 } else { 100.0 };
             let (keep_ratios, _) = simulate_queue((0..600).map(|step| (load, get_capacity(step))));
             assert!(keep_ratios.iter().all(|&ratio| ratio == 1.0), "{load}, {outage_step_count}");
+        }
+    }
+
+    #[test]
+    fn a_rising_latency_sheds_only_if_a_batch_cannot_take_the_whole_queue() {
+        for is_batch_whole_queue in [false, true] {
+            let (mut shedder, mut now) = (ShardShedder::new(CLOSING_LAG / 2), Instant::now());
+            shedder.is_batch_whole_queue = is_batch_whole_queue;
+            // One byte is queued in each millisecond.
+            for (previous_ms, latency_ms) in [(1000, 1500), (1500, 2000), (2000, 2500)] {
+                now += Duration::from_millis(latency_ms);
+                let delay = Duration::from_millis(previous_ms + latency_ms);
+                shedder.record_acknowledgement(
+                    now,
+                    delay,
+                    previous_ms as usize,
+                    latency_ms as usize,
+                );
+            }
+            assert_eq!(shedder.keep_ratio() == 1.0, is_batch_whole_queue);
         }
     }
 

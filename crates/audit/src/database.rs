@@ -1,11 +1,13 @@
 //! Production's schema, with the first rows of each table in memory.
 
+use std::collections::HashMap;
 use std::ops::RangeInclusive;
 
 use shadowtee_config::DatabaseConfig;
 use shadowtee_database::SqlContext;
 use shadowtee_masking::{
-    ColumnMasker, ColumnType, Masker, SampledFields, format_table_name, qualify_schema,
+    ColumnMasker, ColumnType, Masker, SampledFields, format_table_name, is_dictionary_name,
+    qualify_schema,
 };
 use shadowtee_snapshot::{
     Column, ConstraintKind, QualifiedName, Source, Table, ValueType, quote_identifier, read_schema,
@@ -18,6 +20,9 @@ use crate::AuditError;
 const MAX_ROW_BYTES: usize = 64 << 10;
 /// Bounds the bytes that a sample reads from all databases.
 const MAX_SAMPLE_BYTES: usize = 1 << 30;
+
+/// A first word that this many tables share is the name of an application.
+const MIN_PREFIXED_TABLE_COUNT: usize = 5;
 
 /// Unmasked rows from production.
 pub struct DatabaseSample {
@@ -34,8 +39,10 @@ pub(crate) struct TableSample {
     pub origin: (usize, QualifiedName),
     /// The values of each column, in the order of `table.columns`.
     pub values: Vec<Vec<Option<String>>>,
-    /// The name of its primary key's column and the range of all its values, if that is one integer.
-    pub key_range: Option<(String, RangeInclusive<i64>)>,
+    /// The range of all values of its primary key, if that is one integer.
+    pub key_range: Option<RangeInclusive<i64>>,
+    /// The length of the prefix that a framework gives to the tables of one application.
+    prefix_length: usize,
 }
 
 impl DatabaseSample {
@@ -61,7 +68,11 @@ impl DatabaseSample {
         let mut client = source.connect_for_rows().await?;
         let mut tables = read_schema(config).await?.tables;
         tables.retain(|table| !table.is_partition());
-        for (remaining_table_count, mut table) in (1..=tables.len()).rev().zip(tables) {
+        let prefix_lengths = list_prefix_lengths(&tables);
+        let tables = tables.into_iter().zip(prefix_lengths);
+        for (remaining_table_count, (mut table, prefix_length)) in
+            (1..=tables.len()).rev().zip(tables)
+        {
             let max_bytes = remaining_bytes / remaining_table_count;
             let result = read_values(&mut client, &table, row_count, max_bytes).await;
             let (values, byte_count) = result.describe_sql(format!("sample {}", table.name))?;
@@ -70,11 +81,25 @@ impl DatabaseSample {
             let key_range = read_key_range(&mut client, &table).await.unwrap_or_default();
             let origin = (self.sources.len(), table.name.clone());
             config.name.iter().for_each(|name| qualify_names(name, &mut table));
-            self.tables.push(TableSample { table, origin, values, key_range });
+            self.tables.push(TableSample { table, origin, values, key_range, prefix_length });
         }
         self.sources.push(source);
         Ok(())
     }
+}
+
+/// Returns for each of `tables` the length of its first word and the `_` after it, if many tables share
+/// that word and no dictionary has it, and otherwise 0.
+fn list_prefix_lengths(tables: &[Table]) -> Vec<usize> {
+    let prefixes = Vec::from_iter(tables.iter().map(|table| {
+        let name = &table.name.name;
+        &name[..name.find('_').map_or(0, |index| index + 1)]
+    }));
+    let mut counts = HashMap::<&str, usize>::new();
+    prefixes.iter().for_each(|prefix| *counts.entry(prefix).or_default() += 1);
+    let is_label =
+        |prefix: &str| counts[prefix] >= MIN_PREFIXED_TABLE_COUNT && !is_dictionary_name(prefix);
+    prefixes.iter().map(|prefix| if is_label(prefix) { prefix.len() } else { 0 }).collect()
 }
 
 /// Returns a query of the first `row_count` rows of `table`, without those above `MAX_ROW_BYTES`.
@@ -135,7 +160,7 @@ async fn read_values(
 async fn read_key_range(
     client: &mut Client,
     table: &Table,
-) -> Result<Option<(String, RangeInclusive<i64>)>, tokio_postgres::Error> {
+) -> Result<Option<RangeInclusive<i64>>, tokio_postgres::Error> {
     let is_integer_key = |column: &&Column| {
         matches!(column.type_name.as_str(), "integer" | "bigint")
             && table.constraints.iter().any(|constraint| {
@@ -157,7 +182,7 @@ async fn read_key_range(
     // A wider range is rarely that of a serial, and would contain every card number.
     let bounds = Option::<i64>::zip(row.get(0), row.get(1))
         .filter(|&(min_key, max_key)| min_key.abs_diff(max_key) <= u32::MAX.into());
-    Ok(bounds.map(|(min_key, max_key)| (column.name.clone(), min_key..=max_key)))
+    Ok(bounds.map(|(min_key, max_key)| min_key..=max_key))
 }
 
 /// Gives `table` and those that it references the names that they have in the policy.
@@ -173,6 +198,11 @@ fn qualify_names(database_name: &str, table: &mut Table) {
 }
 
 impl TableSample {
+    /// Returns the name that the policy has for the table, without its application's prefix.
+    pub fn get_model_name(&self) -> String {
+        format_table_name(&self.table.name.schema, &self.table.name.name[self.prefix_length..])
+    }
+
     /// Iterates over the columns with their sampled values.
     pub fn list_columns(&self) -> impl Iterator<Item = (&Column, &Vec<Option<String>>)> {
         self.table.columns.iter().zip(&self.values)

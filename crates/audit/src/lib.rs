@@ -27,7 +27,7 @@ pub use editing::append_rule;
 pub use sample::{Sample, read_har, read_openapi};
 pub use scan::{Leak, Scanner};
 pub use setup::{complete_config, list_variables};
-pub use suggest::suggest_policy;
+pub use suggest::{PolicyDraft, draft_policy, suggest_policy};
 
 /// An input that cannot be used.
 #[derive(Debug, thiserror::Error)]

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::path::{Path, PathBuf};
 
 use aho_corasick::AhoCorasick;
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD_NO_PAD, URL_SAFE_NO_PAD};
+use rustix::fs::{SeekFrom, seek};
 use serde::Serialize;
 use shadowtee_capture::Capture;
 use shadowtee_database::Snapshot;
@@ -144,23 +145,44 @@ impl Scanner {
         let location = path.display().to_string();
         match file.fill_buf()? {
             [0x1f, 0x8b, 8, ..] => {
-                self.scan_stream(&location, flate2::bufread::MultiGzDecoder::new(file))
+                self.scan_stream(&location, 0, flate2::bufread::MultiGzDecoder::new(file))
             }
             [0x28, 0xb5, 0x2f, 0xfd, ..] => {
-                match self.scan_stream(&location, zstd::Decoder::with_buffer(&mut file)?) {
+                match self.scan_stream(&location, 0, zstd::Decoder::with_buffer(&mut file)?) {
                     // A tiered object continues with sections that are no frames.
                     Err(error) if error.to_string() == NO_FRAME_MESSAGE => {
-                        self.scan_stream(&location, file)
+                        self.scan_stream(&location, 0, file)
                     }
                     result => result,
                 }
             }
-            _ => self.scan_stream(&location, file),
+            _ => self.scan_extents(&location, file.into_inner()),
         }
     }
 
-    fn scan_stream(&mut self, location: &str, mut input: impl Read) -> io::Result<()> {
-        let (mut window, mut window_offset, mut start) = (Vec::new(), 0, 0);
+    /// Searches `file` without its holes. A state server has files with gigabytes of them.
+    fn scan_extents(&mut self, location: &str, mut file: File) -> io::Result<()> {
+        let mut end = 0;
+        loop {
+            let start = match seek(&file, SeekFrom::Data(end)) {
+                Err(rustix::io::Errno::NXIO) => return Ok(()),
+                result => result?,
+            };
+            // A running cluster truncates files.
+            end = seek(&file, SeekFrom::Hole(start)).unwrap_or(u64::MAX >> 1);
+            file.seek(io::SeekFrom::Start(start))?;
+            // The last byte of a value in UTF-16 can be in the hole.
+            self.scan_stream(location, start, (&file).take(end - start + 1))?;
+        }
+    }
+
+    fn scan_stream(
+        &mut self,
+        location: &str,
+        mut window_offset: u64,
+        mut input: impl Read,
+    ) -> io::Result<()> {
+        let (mut window, mut start) = (Vec::new(), 0);
         loop {
             let result = input.by_ref().take(CHUNK_BYTES).read_to_end(&mut window);
             if !result.as_ref().is_ok_and(|&byte_count| byte_count as u64 == CHUNK_BYTES) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Headers;
+use crate::{Headers, SessionId, Slot};
 
 /// Marks a sandboxed service's two-way stream that was answered while its client was silent, and so may
 /// lack later messages. No recording has it.
@@ -15,6 +15,10 @@ pub const UNENDED_STREAM_HEADER: &str = "unended-stream";
 pub const UNEXPIRED_TIMEOUT_HEADER: &str = "unexpired-timeout";
 /// `START-END` in milliseconds. A tee copies no pseudo-header, and none is sent to a service.
 const BODY_INTERVAL_HEADER: &str = ":body-interval";
+/// `MILLISECONDS@PERMILLE`, of a [`BodyPause`].
+const BODY_PAUSE_HEADER: &str = ":body-pause";
+/// The pseudo-header of [`Response::set_previous_session`].
+pub const PREVIOUS_SESSION_HEADER: &str = ":previous-session";
 
 /// A request and its outcome.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,11 +81,60 @@ pub struct Response {
     pub trailers: Headers,
 }
 
+/// The longest time for which no part of a response body arrived.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BodyPause {
+    /// How long it lasted.
+    pub duration: Duration,
+    /// The thousandths of the body that preceded it. Masking changes every offset.
+    pub position: u16,
+}
+
+impl BodyPause {
+    /// The position of a pause between the last byte and the end of the body.
+    pub const END_POSITION: u16 = 1000;
+
+    /// Creates a pause after `offset` of a body's `length` bytes.
+    pub fn new(duration: Duration, offset: usize, length: usize) -> Self {
+        Self {
+            duration,
+            position: (offset * usize::from(Self::END_POSITION) / length.max(1)) as u16,
+        }
+    }
+}
+
 impl Response {
+    /// Stores the longest `pause` of a slow body.
+    pub fn set_body_pause(&mut self, pause: BodyPause) {
+        let text = format!("{}@{}", pause.duration.as_millis(), pause.position);
+        self.headers.push(BODY_PAUSE_HEADER, text.as_bytes());
+    }
+
+    /// Returns what [`Self::set_body_pause`] has stored.
+    pub fn get_body_pause(&self) -> Option<BodyPause> {
+        let text = str::from_utf8(self.headers.get(BODY_PAUSE_HEADER)?).ok()?;
+        let (duration, position) = text.split_once('@')?;
+        let duration = Duration::from_millis(duration.parse().ok()?);
+        Some(BodyPause { duration, position: position.parse().ok()? })
+    }
+
     /// Stores when the head and the end of a slow body arrived, relative to the request's head.
     pub fn set_body_interval(&mut self, interval: &Range<Duration>) {
         let text = format!("{}-{}", interval.start.as_millis(), interval.end.as_millis());
         self.headers.push(BODY_INTERVAL_HEADER, text.as_bytes());
+    }
+
+    /// Stores the session of the cookie that this response replaced.
+    pub fn set_previous_session(&mut self, slot: Slot, session: SessionId) {
+        self.headers
+            .push(PREVIOUS_SESSION_HEADER, format!("{}/{session}", slot.index()).as_bytes());
+    }
+
+    /// Returns what [`Self::set_previous_session`] has stored.
+    pub fn get_previous_session(&self) -> Option<(Slot, SessionId)> {
+        let text = str::from_utf8(self.headers.get(PREVIOUS_SESSION_HEADER)?).ok()?;
+        let (slot, session) = text.split_once('/')?;
+        Some((slot.parse::<u16>().ok()?.try_into().ok()?, session.parse().ok()?))
     }
 
     /// Returns what [`Self::set_body_interval`] has stored.

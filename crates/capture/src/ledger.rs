@@ -89,6 +89,8 @@ define_reasons! {
         StreamTooLong = "stream_too_long",
         /// The log lost the capture after it had acknowledged it, as by the restore of a backup.
         LogLost = "log_lost",
+        /// The run replays only the sessions that mismatched in an earlier run, and this one did not.
+        NotSelected = "not_selected",
     }
 }
 
@@ -111,7 +113,11 @@ impl DropReason {
     pub fn is_after_saving(self) -> bool {
         matches!(
             self,
-            Self::RetentionExpired | Self::ShadowLag | Self::OverlayLost | Self::Unreplayable
+            Self::RetentionExpired
+                | Self::ShadowLag
+                | Self::OverlayLost
+                | Self::Unreplayable
+                | Self::NotSelected
         )
     }
 }

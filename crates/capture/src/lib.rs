@@ -15,8 +15,8 @@ mod time;
 
 pub use baggage::{BAGGAGE_HEADER, CallContext, SANDBOX_VARIABLE};
 pub use exchange::{
-    Exchange, Failure, Outcome, PartialResponse, Request, Response, Scheme, UNENDED_STREAM_HEADER,
-    UNEXPIRED_TIMEOUT_HEADER,
+    BodyPause, Exchange, Failure, Outcome, PREVIOUS_SESSION_HEADER, PartialResponse, Request,
+    Response, Scheme, UNENDED_STREAM_HEADER, UNEXPIRED_TIMEOUT_HEADER,
 };
 pub use headers::Headers;
 pub use id::{

@@ -40,6 +40,8 @@ pub struct RawCapture {
     pub responded_at: MonotonicTime,
     /// For a call with a slow and complete response body, when its head and its end arrived after `started_at`.
     pub body_interval: Option<Range<Duration>>,
+    /// The longest pause of such a body.
+    pub body_pause: Option<crate::BodyPause>,
     /// The unmasked request and outcome.
     pub exchange: Exchange,
     /// Whether a body exceeded `max_body_bytes`. Then `exchange` has only what names its route.
@@ -81,7 +83,7 @@ pub enum CaptureKind {
         /// The inbound request that caused the call.
         parent: CaptureId,
     },
-    /// An outbound call that may answer any request. Stored in every shard; its slot is unused.
+    /// An outbound call that may answer any request. Stored in every shard; its slot is a hash of its route.
     ContextFreeCall,
     /// An outbound call without a context. Stored in every shard; its slot is unused.
     UncorrelatedCall,

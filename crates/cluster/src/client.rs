@@ -1,5 +1,6 @@
 //! The client of the controller.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -81,11 +82,11 @@ impl ControllerClient {
         .await
     }
 
-    /// Reports the snapshot node's health.
+    /// Reports a snapshot node's health. Returns its fencing epoch if it is the active one.
     pub async fn send_snapshot_heartbeat(
         &self,
         heartbeat: SnapshotHeartbeat,
-    ) -> Result<(), ControllerError> {
+    ) -> Result<Option<u64>, ControllerError> {
         self.call_within(
             protocol::SNAPSHOT_HEARTBEAT,
             heartbeat,
@@ -93,6 +94,17 @@ impl ControllerClient {
             HEARTBEAT_CALL_TIMEOUT,
         )
         .await
+    }
+
+    /// Makes the controllers remember the nodes of each shard now. They also do so periodically.
+    pub async fn record_shard_members(&self) -> Result<(), ControllerError> {
+        let method = protocol::RECORD_SHARD_MEMBERS;
+        self.call_within(method, (), HEARTBEAT_CALL_TIMEOUT, HEARTBEAT_CALL_TIMEOUT).await
+    }
+
+    /// Declares that the log nodes `names` no longer hold any shard, so that a new log may be used.
+    pub async fn forget_log_nodes(&self, names: BTreeSet<String>) -> Result<(), ControllerError> {
+        self.call(protocol::FORGET_LOG_NODES, names).await
     }
 
     /// Returns the active settings, or `None` before the first `shadowtee apply`.
@@ -143,6 +155,11 @@ impl ControllerClient {
     /// Starts a run. Refused if its range spans two fingerprints or precedes every snapshot.
     pub async fn start_run(&self, request: RunRequest) -> Result<Run, ControllerError> {
         self.call(protocol::START_RUN, (rand::random(), request)).await
+    }
+
+    /// Starts a run from the stored range and settings of earlier runs.
+    pub async fn replay_run(&self, request: ReplayRequest) -> Result<Run, ControllerError> {
+        self.call(protocol::REPLAY_RUN, request).await
     }
 
     /// Stops, cancels or deletes a run.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{Epoch, Fingerprint, GenerationId, RunId, SlotRange};
 
-use crate::{Generation, Run, Settings, WorkerId};
+use crate::{Generation, PartitionActivity, Run, Settings, WorkerId};
 
 /// How often agents and workers report.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
@@ -44,6 +44,20 @@ pub struct SnapshotHeartbeat {
     pub incarnation: u64,
     /// What the process is doing.
     pub state: SnapshotState,
+    /// Absent until the process could become the active node.
+    #[serde(default)]
+    pub candidacy: Option<SnapshotCandidacy>,
+}
+
+/// What the controller needs to choose the active snapshot node.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SnapshotCandidacy {
+    /// Its host and data directory.
+    pub name: String,
+    /// Whether this process has ever been the active node.
+    pub was_active: bool,
+    /// The last epoch in which it can no longer write the change log.
+    pub resigned_epoch: Option<u64>,
 }
 
 /// The stage of a snapshot node's process.
@@ -78,6 +92,9 @@ pub struct VersionedSettings {
 pub struct WorkerHeartbeat {
     /// The process.
     pub worker: WorkerId,
+    /// How many partitions it has processors and memory for.
+    #[serde(default)]
+    pub partition_capacity: u64,
     /// Each partition that the worker holds.
     pub partitions: Vec<PartitionStatus>,
     /// Current problems that concern no single partition, one sentence each.
@@ -106,8 +123,14 @@ pub struct PartitionStatus {
     pub generations: Vec<GenerationId>,
     /// The name of the overlay backend in use.
     pub overlay_backend: Option<String>,
+    /// Why some or all requests run on private databases instead of branches.
+    #[serde(default)]
+    pub private_database_cause: Option<String>,
     /// Whether an overlay has exceeded its quota, so that a new generation is needed.
     pub is_over_quota: bool,
+    /// The requests that it has settled.
+    #[serde(default)]
+    pub activity: PartitionActivity,
 }
 
 impl std::fmt::Display for PartitionStatus {
@@ -121,7 +144,10 @@ impl std::fmt::Display for PartitionStatus {
         write!(formatter, "run {}, slots {}: {phase}", self.assignment.run, self.assignment.slots)?;
         self.overlay_backend
             .iter()
-            .try_for_each(|backend| write!(formatter, " on a {backend} overlay"))
+            .try_for_each(|backend| write!(formatter, " on a {backend} overlay"))?;
+        self.private_database_cause
+            .iter()
+            .try_for_each(|cause| write!(formatter, ", with private databases because {cause}"))
     }
 }
 

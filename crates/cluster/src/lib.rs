@@ -5,6 +5,7 @@
 mod client;
 mod generation;
 mod heartbeat;
+mod progress;
 pub mod protocol;
 mod replicas;
 mod report;
@@ -16,6 +17,7 @@ mod withdrawn_routes;
 pub use client::{ControllerClient, ControllerError};
 pub use generation::Generation;
 pub use heartbeat::*;
+pub use progress::{PartitionActivity, RunProgress};
 pub use replicas::*;
 pub use report::{ReportLedger, RunReport};
 pub use run::*;

@@ -1,5 +1,7 @@
 //! The controller's methods.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -45,7 +47,7 @@ pub const REPORT_GATEWAYS: ControllerMethod<Vec<ProducerId>, bool> =
 pub const WORKER_HEARTBEAT: ControllerMethod<WorkerHeartbeat, WorkerPlan> =
     declare("controller.worker_heartbeat", &[Worker]);
 /// See [`ControllerClient::send_snapshot_heartbeat`].
-pub const SNAPSHOT_HEARTBEAT: ControllerMethod<SnapshotHeartbeat, ()> =
+pub const SNAPSHOT_HEARTBEAT: ControllerMethod<SnapshotHeartbeat, Option<u64>> =
     declare("controller.snapshot_heartbeat", &[Admin]);
 /// See [`ControllerClient::get_settings`].
 pub const GET_SETTINGS: ControllerMethod<(), Option<Settings>> =
@@ -71,6 +73,9 @@ pub const REMOVE_GENERATION: ControllerMethod<GenerationId, ()> =
 /// See [`ControllerClient::start_run`]. The number is random, and makes a retry recognizable.
 pub const START_RUN: ControllerMethod<(u64, RunRequest), Run> =
     declare("controller.start_run", &[Admin]);
+/// See [`ControllerClient::replay_run`]. Unlike [`START_RUN`], it cannot name a new program.
+pub const REPLAY_RUN: ControllerMethod<ReplayRequest, Run> =
+    declare("controller.replay_run", &[Admin, Controller]);
 /// See [`ControllerClient::change_run_for`].
 pub const CHANGE_RUN: ControllerMethod<(RunId, RunChange, Option<String>), ()> =
     declare("controller.change_run", &[Admin, Controller]);
@@ -89,3 +94,9 @@ pub const GET_STATUS: ControllerMethod<(), ClusterStatus> =
 /// See [`ControllerClient::get_audit_log`].
 pub const GET_AUDIT_LOG: ControllerMethod<(), Vec<AuditEntry>> =
     declare("controller.get_audit_log", &[Admin, Controller]);
+/// See [`ControllerClient::record_shard_members`].
+pub const RECORD_SHARD_MEMBERS: ControllerMethod<(), ()> =
+    declare("controller.record_shard_members", &[Admin]);
+/// See [`ControllerClient::forget_log_nodes`].
+pub const FORGET_LOG_NODES: ControllerMethod<BTreeSet<String>, ()> =
+    declare("controller.forget_log_nodes", &[Admin]);

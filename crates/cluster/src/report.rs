@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{DropCounts, Timestamp};
+use shadowtee_capture::{DropCounts, DropReason, Timestamp};
 use shadowtee_log::RunLedger;
 use shadowtee_verdict::RunSummary;
 
-use crate::Run;
+use crate::{Run, RunProgress};
 
 /// Everything that is known about a run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,11 +33,17 @@ pub struct RunReport {
     /// While the run is running, the cluster's problems except those of other runs.
     #[serde(default)]
     pub problems: Vec<String>,
+    /// Present while the run is running.
+    #[serde(default)]
+    pub progress: Option<RunProgress>,
 }
 
 impl RunReport {
-    /// Returns how far the run's cursor trails the part of its range that has passed.
+    /// Returns how far the run's cursor trails the part of its range that has passed, or zero once it has ended.
     pub fn get_lag(&self) -> Duration {
+        if !self.run.is_running() {
+            return Duration::ZERO;
+        }
         let range_end = self.run.end.unwrap_or(Timestamp::MAX).min(self.created_at);
         range_end.duration_since(self.replayed_until)
     }
@@ -71,6 +77,9 @@ pub struct ReportLedger {
     /// term has those requests.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub purged_through: Option<Timestamp>,
+    /// The part of `log_lost` that is saved, and whose verdicts a restore of the log has removed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_verdict_count: Option<u64>,
 }
 
 impl ReportLedger {
@@ -85,6 +94,8 @@ impl ReportLedger {
             pending: run.pending,
             in_flight,
             dropped,
+            lost_verdict_count: Some(run.dropped.get(DropReason::LogLost))
+                .filter(|&count| count > 0),
             ..Self::default()
         }
     }

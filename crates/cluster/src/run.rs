@@ -38,10 +38,13 @@ pub enum Pace {
 pub struct RunSpec {
     /// The service under test.
     pub candidate: NamedService,
-    /// The service that production runs.
+    /// The service that production runs. Only a run that an earlier release stored can lack it.
     pub control: Option<NamedService>,
     /// How fast to replay.
     pub pace: Pace,
+    /// If set, only the sessions that had a mismatch in this earlier run are replayed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mismatches_of: Option<RunId>,
     /// `[replay]`
     pub replay: ReplayConfig,
     /// `[egress]`
@@ -53,11 +56,26 @@ pub struct RunSpec {
 }
 
 impl RunSpec {
+    /// The refusal of a new run without a control.
+    pub const NO_CONTROL_MESSAGE: &str = "a run needs a control: add a [service.NAME] section for the \
+        version that production runs, and set replay.control = \"NAME\"";
+
     /// Iterates over the `environment` of each service, those of `[egress]` included.
     pub fn iter_environments_mut(&mut self) -> impl Iterator<Item = &mut BTreeMap<String, String>> {
+        self.iter_services_mut().flat_map(ServiceConfig::iter_environments_mut)
+    }
+
+    /// Iterates over the `command` of each process of those services, and over each `migration_command`.
+    pub fn iter_commands_mut(&mut self) -> impl Iterator<Item = &mut Vec<String>> {
+        self.iter_services_mut().flat_map(|service| {
+            let commands = service.processes.values_mut().map(|process| &mut process.command);
+            commands.chain([&mut service.command, &mut service.migration_command])
+        })
+    }
+
+    fn iter_services_mut(&mut self) -> impl Iterator<Item = &mut ServiceConfig> {
         let sides = [&mut self.candidate].into_iter().chain(&mut self.control);
-        let services = sides.map(|side| &mut side.config).chain(self.egress.services.values_mut());
-        services.map(|service| &mut service.environment)
+        sides.map(|side| &mut side.config).chain(self.egress.services.values_mut())
     }
 }
 
@@ -70,6 +88,21 @@ pub struct RunRequest {
     pub start: Option<Timestamp>,
     /// Absent for a live run.
     pub end: Option<Timestamp>,
+}
+
+/// A request to replay the range of an earlier run with the stored settings of a run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplayRequest {
+    /// A repeated request with the same ID starts no second run.
+    pub request_id: u64,
+    /// The run whose range is replayed. It must have ended.
+    pub range_of: RunId,
+    /// The run whose [`RunSpec`] is used.
+    pub spec_of: RunId,
+    /// Whether only the sessions that had a mismatch in `range_of` are replayed.
+    pub is_mismatches_only: bool,
+    /// Whom the audit log names beside the caller.
+    pub user: String,
 }
 
 /// A replay of the inbound captures with `start < timestamp <= end`.
@@ -105,6 +138,12 @@ impl Run {
     /// Whether workers still have work on it.
     pub fn is_running(&self) -> bool {
         self.state == RunState::Running
+    }
+
+    /// Returns its state for a reader. A live run that was stopped is `finishing` until it has finished.
+    pub fn describe_state(&self) -> String {
+        let is_finishing = self.is_running() && self.is_live && self.end.is_some();
+        if is_finishing { "finishing".into() } else { self.state.to_string() }
     }
 
     /// Returns the timestamps of its captures.
@@ -241,6 +280,14 @@ pub struct Partition {
     pub owner: Option<WorkerId>,
     /// Whether the log's cursor has reached the partition's end.
     pub is_finished: bool,
+}
+
+impl Partition {
+    /// Returns the timestamps between the splits that begin and end it.
+    pub fn get_period(&self) -> TimeRange {
+        let through = self.through.unwrap_or(Timestamp::MAX);
+        TimeRange { after: self.after.unwrap_or_default(), through }
+    }
 }
 
 /// One worker process. A restarted worker has lost its overlays, so it is another owner.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use shadowtee_capture::{DropCounts, Fingerprint, Timestamp};
 use shadowtee_log::ShardHealth;
 
-use crate::{AgentHeartbeat, Assignment, ReplicaListing, WorkerHeartbeat};
+use crate::{AgentHeartbeat, Assignment, ReplicaListing, RunProgress, WorkerHeartbeat};
 
 /// What the controllers' leader knows about every node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +29,9 @@ pub struct ClusterStatus {
     pub agents: Vec<NodeStatus<AgentHeartbeat>>,
     /// Each worker that has reported to this leader.
     pub workers: Vec<NodeStatus<WorkerHeartbeat>>,
+    /// The progress of each running run. Empty unless every shard has a leader.
+    #[serde(default)]
+    pub runs: Vec<RunProgress>,
     /// The partitions that have not replayed since they last failed.
     pub failures: Vec<PartitionFailure>,
     /// The fields that agents saw and the active policy does not classify, as `ROUTE: SELECTOR`.

@@ -5,8 +5,9 @@ use std::time::{Duration, SystemTime};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
-use crate::{InvalidValue, RoutePattern};
+use crate::{InvalidValue, RoutePattern, SessionKey};
 
+const MAX_SESSION_SOURCE_COUNT: usize = 8;
 const MAX_ROUTE_COUNT: usize = 256;
 const MAX_ROUTE_LENGTH: usize = 256;
 
@@ -16,8 +17,10 @@ const MAX_ROUTE_LENGTH: usize = 256;
 pub struct CaptureConfig {
     /// The kill switch: nothing is copied while this is false.
     pub enabled: bool,
-    /// What identifies a session. Without it, each request is a session of its own.
-    pub session_key: Option<SessionKey>,
+    /// What identifies a session: the first of these sources that a request has. Without one, the
+    /// request is a session of its own.
+    #[serde(with = "crate::session_key")]
+    pub session_key: Vec<SessionKey>,
     /// The share of sessions to copy, from 0 to 1.
     pub sample_ratio: f64,
     /// Approaches `sample_ratio` gradually.
@@ -35,18 +38,6 @@ pub struct CaptureConfig {
     /// off because that data could reach the disk. Turn it on where the swap is encrypted, or the
     /// data is synthetic. See `journal/defaults.md`.
     pub allow_swap: bool,
-}
-
-/// Where a request carries its session key.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum SessionKey {
-    /// The cookie with this name.
-    Cookie(String),
-    /// The header with this name, in any case.
-    Header(String),
-    /// This claim of the bearer token in `Authorization`.
-    JwtClaim(String),
 }
 
 /// `[capture.sample_ramp]`: a linear change from `initial_ratio` to `sample_ratio`.
@@ -94,9 +85,14 @@ impl CaptureConfig {
                 "it must be from 0 to 1",
             )?;
         }
-        if let Some(
-            SessionKey::Cookie(name) | SessionKey::Header(name) | SessionKey::JwtClaim(name),
-        ) = &self.session_key
+        InvalidValue::check(
+            self.session_key.len() <= MAX_SESSION_SOURCE_COUNT,
+            "capture.session_key",
+            &self.session_key,
+            format_args!("the limit is {MAX_SESSION_SOURCE_COUNT} sources"),
+        )?;
+        for SessionKey::Cookie(name) | SessionKey::Header(name) | SessionKey::JwtClaim(name) in
+            &self.session_key
         {
             let is_name = (1..=256).contains(&name.len()) && name.trim() == name;
             let requirement = "a name has 1 to 256 bytes and no surrounding space";
@@ -129,7 +125,7 @@ impl Default for CaptureConfig {
     fn default() -> Self {
         Self {
             enabled: true,
-            session_key: None,
+            session_key: Vec::new(),
             sample_ratio: 1.0,
             sample_ramp: None,
             include_routes: Vec::new(),

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shadowtee_verdict::{DifferenceKind, Side, UncomparedKind};
+use shadowtee_verdict::{CostMetric, DifferenceKind, Side, UncomparedKind};
 
 use crate::InvalidValue;
 
@@ -78,18 +78,50 @@ pub struct GateConfig {
     pub waivers: Vec<Waiver>,
 }
 
-/// `[[compare.gate.waiver]]`: an effect that is not compared, and may pass the gate all the same.
+/// `[[compare.gate.waiver]]`: an uncompared effect or an increase in cost that may pass the gate.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Waiver {
-    /// The kind of effect.
-    pub kind: UncomparedKind,
-    /// A pattern for the effect's name as reports show it.
+    /// The kind of effect, or the metric.
+    pub kind: WaiverKind,
+    /// A pattern for the effect's name as reports show it, or for the route.
     pub name: String,
     /// The only side that may have the effect. Default: both.
     pub side: Option<Side>,
     /// Why the release is safe without a comparison.
     pub reason: String,
+}
+
+/// What a [`Waiver`] covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "&'static str", try_from = "String")]
+pub enum WaiverKind {
+    /// An uncompared effect.
+    Effect(UncomparedKind),
+    /// An increase in a route's cost.
+    Cost(CostMetric),
+}
+
+impl From<WaiverKind> for &'static str {
+    fn from(kind: WaiverKind) -> Self {
+        match kind {
+            WaiverKind::Effect(kind) => kind.as_str(),
+            WaiverKind::Cost(metric) => metric.as_str(),
+        }
+    }
+}
+
+impl TryFrom<String> for WaiverKind {
+    type Error = String;
+
+    fn try_from(name: String) -> Result<Self, String> {
+        let effects = UncomparedKind::ALL.iter().copied().map(Self::Effect);
+        let kinds = effects.chain(CostMetric::ALL.iter().copied().map(Self::Cost));
+        kinds.clone().find(|&kind| <&str>::from(kind) == name).ok_or_else(|| {
+            let names = Vec::from_iter(kinds.map(<&str>::from)).join("`, `");
+            format!("unknown variant `{name}`, expected one of `{names}`")
+        })
+    }
 }
 
 impl Waiver {
@@ -106,7 +138,7 @@ impl Waiver {
 /// The waiver's name in reports, such as `waiver of unowned_rows outbox`.
 impl fmt::Display for Waiver {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "waiver of {} {}", self.kind, self.name)?;
+        write!(formatter, "waiver of {} {}", <&str>::from(self.kind), self.name)?;
         self.side.iter().try_for_each(|side| write!(formatter, " by the {side}"))
     }
 }

@@ -27,6 +27,10 @@ pub struct DatabaseConfig {
     /// The connection URL that snapshots are read from. It is never sent to another node.
     #[serde(skip_serializing)]
     pub source_url: Option<String>,
+    /// If `source_url` names a standby, the connection URL of its primary, from which only the WAL
+    /// position is read. It is never sent to another node.
+    #[serde(skip_serializing)]
+    pub primary_url: Option<String>,
     /// Each `HOST:PORT` at which the service reaches its database in production. In the sandbox
     /// they lead to the overlay.
     pub addresses: Vec<String>,
@@ -59,6 +63,7 @@ impl Default for DatabaseConfig {
         Self {
             name: None,
             source_url: None,
+            primary_url: None,
             addresses: Vec::new(),
             replica_addresses: Vec::new(),
             bin_directory: None,

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{InvalidValue, KafkaConfig, Origin, ServiceConfig};
+use crate::{Endpoint, InvalidValue, KafkaConfig, Origin, ServiceConfig, SmtpConfig};
 
 /// `[egress]`
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -28,6 +28,9 @@ pub struct EgressConfig {
     /// `[egress.kafka.NAME]`: the Kafka clusters whose published messages are compared.
     #[serde(rename = "kafka", skip_serializing_if = "BTreeMap::is_empty")]
     pub kafka_clusters: BTreeMap<String, KafkaConfig>,
+    /// `[egress.smtp.NAME]`: the mail servers whose submitted email is compared.
+    #[serde(rename = "smtp", skip_serializing_if = "BTreeMap::is_empty")]
+    pub smtp_servers: BTreeMap<String, SmtpConfig>,
 }
 
 /// `[[egress.stub]]`: a fixed answer to a call that production never recorded.
@@ -47,13 +50,45 @@ pub struct Stub {
     /// The response's body.
     #[serde(default)]
     pub body: String,
+    /// Whether its calls are only counted, and not compared. Default: whether it receives OTLP.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub telemetry: Option<bool>,
+    /// A protocol whose paths below `url` it serves, with that protocol's own responses.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub preset: Option<StubPreset>,
+}
+
+/// The paths to which OTLP/HTTP exports.
+pub const OTLP_HTTP_PATHS: [&str; 3] = ["/v1/logs", "/v1/metrics", "/v1/traces"];
+
+/// `egress.stub.preset`
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StubPreset {
+    /// An OpenTelemetry collector, over HTTP or gRPC.
+    Otlp,
 }
 
 fn get_default_status() -> u16 {
     200
 }
 
+pub(crate) fn validate_addresses(key: &str, addresses: &[String]) -> Result<(), InvalidValue> {
+    InvalidValue::check(
+        !addresses.is_empty()
+            && addresses.iter().all(|address| Endpoint::parse(address, None).is_some()),
+        format_args!("{key}.addresses"),
+        addresses,
+        "it must list at least one HOST:PORT",
+    )
+}
+
 impl EgressConfig {
+    /// Whether a sandbox has a Kafka or SMTP sink.
+    pub fn has_message_sink(&self) -> bool {
+        !self.kafka_clusters.is_empty() || !self.smtp_servers.is_empty()
+    }
+
     /// Checks what the types cannot express.
     pub fn validate(&self) -> Result<(), InvalidValue> {
         for (key, urls) in [("egress.origins", &self.origins), ("egress.proxies", &self.proxies)] {
@@ -75,12 +110,31 @@ impl EgressConfig {
         for (name, cluster) in &self.kafka_clusters {
             cluster.validate(&format!("egress.kafka.{name}"))?;
         }
+        for (name, server) in &self.smtp_servers {
+            server.validate(&format!("egress.smtp.{name}"))?;
+        }
         Ok(())
     }
 }
 
 impl Stub {
+    /// Returns `telemetry`, or its default.
+    pub fn is_telemetry(&self) -> bool {
+        let path = Origin::split_url(&self.url).map_or("", |(_, path)| path);
+        (self.telemetry)
+            .unwrap_or(self.preset == Some(StubPreset::Otlp) || OTLP_HTTP_PATHS.contains(&path))
+    }
+
     fn validate(&self, key: &str) -> Result<(), InvalidValue> {
+        let has_own_response = self.status != get_default_status()
+            || !self.headers.is_empty()
+            || !self.body.is_empty();
+        InvalidValue::check(
+            self.preset.is_none() || !has_own_response,
+            format_args!("{key}.preset"),
+            "otlp",
+            "a stub with a preset has no status, headers or body",
+        )?;
         InvalidValue::check(
             Origin::split_url(&self.url).is_some_and(|(_, path)| !path.contains('?')),
             format_args!("{key}.url"),
@@ -121,6 +175,11 @@ mod tests {
             (
                 "stub = [{ url = 'http://a.test', headers.a = \"b\\nc\" }]".into(),
                 "`egress.stub[0].headers.a`",
+            ),
+            ("smtp.mail.addresses = ['mail.test']".into(), "`egress.smtp.mail.addresses`"),
+            (
+                "stub = [{ url = 'http://a.test', preset = 'otlp', body = '{}' }]".into(),
+                "`egress.stub[0].preset`",
             ),
             ("kafka.bus.addresses = []".into(), "`egress.kafka.bus.addresses`"),
             ("kafka.bus.addresses = ['bus.test']".into(), "`egress.kafka.bus.addresses`"),

@@ -9,6 +9,7 @@ mod database;
 mod egress;
 mod endpoint;
 mod file;
+mod inheritance;
 mod kafka;
 mod log;
 mod object_store;
@@ -17,7 +18,9 @@ mod redis;
 mod replay;
 mod route;
 mod service;
+mod session_key;
 mod size;
+mod smtp;
 mod validate;
 
 use std::collections::BTreeMap;
@@ -40,6 +43,8 @@ pub use crate::redis::*;
 pub use crate::replay::*;
 pub use crate::route::RoutePattern;
 pub use crate::service::*;
+pub use crate::session_key::SessionKey;
+pub use crate::smtp::*;
 
 /// The whole of `shadowtee.toml`. After [`Config::load`], every host path in it is absolute.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -91,7 +96,9 @@ impl Config {
         let to_read_error = |source| ConfigError::Read { path: path.into(), source };
         let text = std::fs::read_to_string(path).map_err(to_read_error)?;
         let mut config: Self = parse_toml(path, &text)?;
-        config.validate().map_err(|source| ConfigError::Invalid { path: path.into(), source })?;
+        inheritance::apply_inheritance(&mut config.services, &text)
+            .and_then(|()| config.validate())
+            .map_err(|source| ConfigError::Invalid { path: path.into(), source })?;
         let mut directory = std::path::absolute(path).map_err(to_read_error)?;
         directory.pop();
         config.resolve_paths(&directory);

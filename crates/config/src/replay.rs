@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::InvalidValue;
 
 const MAX_CONCURRENCY: usize = 4096;
+const MAX_EXECUTOR_COUNT: usize = 16;
 const MAX_WAIT: Duration = Duration::from_hours(1);
 
 /// `[replay]`
@@ -16,18 +17,21 @@ const MAX_WAIT: Duration = Duration::from_hours(1);
 pub struct ReplayConfig {
     /// The service under test.
     pub candidate: Option<String>,
-    /// The service that production runs.
+    /// The service that production runs. Every run needs one.
     pub control: Option<String>,
-    /// Each shard's slots are split among this many sandboxes.
+    /// The pairs of executors that serve one partition's sessions. With 1, a single process of each side
+    /// gets all of them.
+    pub executor_count: usize,
+    /// Each shard's slots are split among this many partitions. With 0, a run chooses the number as it starts.
     pub sandboxes_per_shard: u16,
-    /// The most requests in flight in one partition's concurrent replay.
+    /// With 1, a partition starts one request at a time. All other values have the same effect.
     pub concurrency: usize,
-    /// The most pairs of sandboxes in which one partition executes requests again on production's
-    /// rows. Further ones start only while requests wait. With 0, only sessions are replayed again.
-    pub max_lanes: usize,
-    /// How far a request may overtake a request of another session, in recorded time.
-    #[serde(with = "humantime_serde")]
-    pub reorder_window: Duration,
+    /// Has no effect. Configurations and stored runs of earlier releases have it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_lanes: Option<usize>,
+    /// The same.
+    #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    pub reorder_window: Option<Duration>,
     /// A session ends after this long without a request.
     #[serde(with = "humantime_serde")]
     pub idle_timeout: Duration,
@@ -88,10 +92,11 @@ impl Default for ReplayConfig {
         Self {
             candidate: None,
             control: None,
-            sandboxes_per_shard: 1,
+            executor_count: 1,
+            sandboxes_per_shard: 0,
             concurrency: 32,
-            max_lanes: 8,
-            reorder_window: Duration::from_millis(100),
+            max_lanes: None,
+            reorder_window: None,
             idle_timeout: Duration::from_mins(30),
             max_age: Duration::from_hours(12),
             call_window: Duration::from_secs(5),
@@ -111,6 +116,12 @@ impl Default for WorkerConfig {
 
 impl ReplayConfig {
     pub(crate) fn validate(&self) -> Result<(), InvalidValue> {
+        InvalidValue::check(
+            (1..=MAX_EXECUTOR_COUNT).contains(&self.executor_count),
+            "replay.executor_count",
+            self.executor_count,
+            format_args!("it must be from 1 to {MAX_EXECUTOR_COUNT}"),
+        )?;
         InvalidValue::check(
             (1..=MAX_CONCURRENCY).contains(&self.concurrency),
             "replay.concurrency",

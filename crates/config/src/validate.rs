@@ -16,10 +16,10 @@ impl Config {
         self.replay.validate()?;
         let max_sandbox_count = SLOT_COUNT / shard_count;
         InvalidValue::check(
-            (1..=max_sandbox_count).contains(&self.replay.sandboxes_per_shard),
+            self.replay.sandboxes_per_shard <= max_sandbox_count,
             "replay.sandboxes_per_shard",
             self.replay.sandboxes_per_shard,
-            format_args!("it must be from 1 to {max_sandbox_count}"),
+            format_args!("it must be at most {max_sandbox_count}"),
         )?;
         for (role, name) in self.list_nodes() {
             // A name becomes a directory, a command argument and a metric label.

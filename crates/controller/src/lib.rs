@@ -5,26 +5,30 @@
 mod duplicates;
 mod fingerprints;
 mod health;
+mod kill_switch;
+mod lost_verdicts;
 mod methods;
+mod partition_count;
 mod placement;
 mod progress;
 mod reconcile;
 mod registry;
 mod report;
 mod restarts;
+mod run_progress;
+mod snapshot_election;
 mod state;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use futures::future::join;
 use parking_lot::Mutex;
 use shadowtee_capture::{RunId, Timestamp};
-use shadowtee_cluster::{CONTROLLER_GROUP, Run, list_controllers};
+use shadowtee_cluster::{AuditEntry, CONTROLLER_GROUP, Run, list_controllers};
 use shadowtee_config::{Config, ControllerConfig};
 use shadowtee_log::{LogClient, LogError, ShardStatus};
 use shadowtee_replication::{Group, GroupOptions, Node};
-use shadowtee_rpc::{PeerVersions, Role, Router, Status, Transport};
+use shadowtee_rpc::{Router, Status, Transport};
 use tokio::sync::Notify;
 
 pub use crate::duplicates::check_duplicate_shards;
@@ -52,7 +56,6 @@ struct Controller {
     group: Group<State>,
     log: LogClient,
     transport: Transport,
-    peer_versions: PeerVersions,
     registry: Mutex<Registry>,
     /// Locked after `registry`.
     progress: Mutex<ProgressMonitor>,
@@ -75,14 +78,10 @@ pub async fn run(
     let listener = transport.bind(&listen).await?;
 
     let node = Node::open(name, &config.get_node_directory("controller", name), transport)?;
-    let get_format_version = |bytes: &[u8]| bytes.first().map_or(1, |version| (*version).into());
     let defaults = GroupOptions::new(CONTROLLER_GROUP, list_controllers(config));
-    let options = GroupOptions { should_trust_disk, get_format_version, ..defaults };
+    let options = GroupOptions { should_trust_disk, ..defaults };
     let group = node.start_group(options, State::default()).await?;
-    let peers = config.controllers.iter().filter(|(peer_name, _)| *peer_name != name);
-    let peers = peers.map(|(_, peer)| transport.get_client(Role::Controller, &peer.address));
     let controller = Arc::new(Controller {
-        peer_versions: PeerVersions::new(peers),
         name: name.into(),
         log: LogClient::new(transport, config).with_timeout(LOG_TIMEOUT),
         config: config.clone(),
@@ -99,7 +98,8 @@ pub async fn run(
     let _server = listener.serve(router);
     tracing::info!(name, listen, "controller started");
     tokio::select! {
-        _ = join(controller.reconcile_forever(), controller.peer_versions.clone().poll_peers()) => {}
+        () = controller.reconcile_forever() => {}
+        () = controller.purge_entries_forever() => {}
         () = shutdown => {}
     }
     node.shutdown().await;
@@ -108,15 +108,25 @@ pub async fn run(
 
 impl Controller {
     async fn propose(&self, command: Command) -> Result<u64, Status> {
-        let reply = self.commit_command(command).await?;
+        let reply = self.group.propose(command.encode()).await?.map_err(Status::Rejected)?;
         self.changed.notify_one();
         Ok(reply)
     }
 
-    async fn commit_command(&self, command: Command) -> Result<u64, Status> {
-        // A controller of release version 1 would skip the command, and diverge.
-        self.peer_versions.check_peers()?;
-        self.group.propose(command.encode()).await?.map_err(Status::Rejected)
+    /// Proposes `command`, and records `action` by `actor` in the audit log.
+    async fn propose_audited(
+        &self,
+        actor: String,
+        action: String,
+        command: Command,
+    ) -> Result<u64, Status> {
+        let entry = AuditEntry { time: SystemTime::now().into(), actor, action };
+        let id = self.propose(Command::Audited(entry.clone(), Box::new(command))).await?;
+        let is_logged = |state: &State| state.audit_log.iter().any(|it| it.time == entry.time);
+        if self.group.read_state(is_logged) {
+            tracing::info!(actor = entry.actor, action = entry.action, "audit");
+        }
+        Ok(id)
     }
 
     /// Reads the latest state. Fails unless this node is the leader.

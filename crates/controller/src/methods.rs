@@ -1,22 +1,24 @@
 //! The handlers of the controller's RPC methods.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use shadowtee_capture::{GenerationId, RunId, Timestamp};
+use shadowtee_capture::{GenerationId, RunId, ShardId, Timestamp};
 use shadowtee_cluster::protocol::{self, ControllerMethod, Json};
 use shadowtee_cluster::{
-    AgentHeartbeat, AuditEntry, Generation, Run, RunChange, RunRequest, SettingsChange,
-    SnapshotHeartbeat, VersionedSettings, WorkerHeartbeat, WorkerPlan,
+    AgentHeartbeat, Generation, Pace, ReplayRequest, Run, RunChange, RunRequest, RunSpec,
+    SettingsChange, SnapshotHeartbeat, SnapshotState, VersionedSettings, WorkerHeartbeat,
+    WorkerPlan,
 };
 use shadowtee_log::TimeRange;
 use shadowtee_rpc::{Caller, Router, Status};
 
 use crate::fingerprints::{find_range_masking, has_lost_fingerprint};
+use crate::partition_count::{divide_among_shards, estimate_demand};
 use crate::report::find_earliest_cursor;
-use crate::state::{Command, NewRun, State};
+use crate::state::{Command, NEW_RUN_ACTION, NewRun, State};
 use crate::{Controller, convert_log_error};
 
 /// How long `change_settings` waits for every shard before it asks the caller to retry.
@@ -36,10 +38,18 @@ pub fn add_methods(router: &mut Router, controller: &Arc<Controller>) {
     methods.add(protocol::CHANGE_SETTINGS, Call::change_settings);
     methods.add(protocol::ADD_GENERATION, Call::add_generation);
     methods.add(protocol::REMOVE_GENERATION, Call::remove_generation);
-    methods.add(protocol::START_RUN, Call::start_run);
+    methods.add(protocol::START_RUN, |call, (id, request)| call.start_run(id, request, None));
+    methods.add(protocol::REPLAY_RUN, Call::replay_run);
     methods.add(protocol::CHANGE_RUN, Call::change_run);
     methods.add(protocol::REPORT_GATEWAYS, |call, gateways| async move {
         Ok(call.controller.registry.lock().record_gateways(&gateways, Instant::now()))
+    });
+    methods.add(protocol::RECORD_SHARD_MEMBERS, |Call { controller, .. }, ()| async move {
+        controller.record_shard_members(&controller.read_every_shard().await?).await
+    });
+    methods.add(protocol::FORGET_LOG_NODES, |call, names| async move {
+        let action = format!("forgot the log nodes {names:?}");
+        call.propose_audited(action, Command::ForgetLogNodes(names)).await.map(drop)
     });
     methods.add(protocol::GET_POLICY, |call, fingerprint| {
         call.read(move |state| state.get_policy(fingerprint).cloned())
@@ -103,14 +113,7 @@ impl Call {
     /// Proposes an administrator's `command`, and logs it as `action`.
     async fn propose_audited(&self, action: String, command: Command) -> Result<u64, Status> {
         let actor = format!("{} at {}", self.caller.role, self.caller.address.ip());
-        let entry = AuditEntry { time: SystemTime::now().into(), actor, action };
-        let id =
-            self.controller.propose(Command::Audited(entry.clone(), Box::new(command))).await?;
-        let is_logged = |state: &State| state.audit_log.iter().any(|it| it.time == entry.time);
-        if self.controller.group.read_state(is_logged) {
-            tracing::info!(actor = entry.actor, action = entry.action, "audit");
-        }
-        Ok(id)
+        self.controller.propose_audited(actor, action, command).await
     }
 
     async fn handle_agent_heartbeat(
@@ -118,7 +121,8 @@ impl Call {
         heartbeat: AgentHeartbeat,
     ) -> Result<Option<VersionedSettings>, Status> {
         let (controller, agent_version) = (&self.controller, heartbeat.settings_version);
-        let result = self.restore_kill_switch(&heartbeat).await;
+        let source = format!("agent {}", heartbeat.name);
+        let result = controller.restore_kill_switch(heartbeat.disabled_version, &source).await;
         controller.registry.lock().record_agent(heartbeat, Instant::now());
         result?;
         let get_other_settings = |state: &State| {
@@ -129,28 +133,6 @@ impl Call {
             Some(_) => controller.read_state(get_other_settings).await,
             None => Ok(None),
         }
-    }
-
-    /// Turns the kill switch on if the agent has it from settings that the controllers have lost.
-    async fn restore_kill_switch(&self, heartbeat: &AgentHeartbeat) -> Result<(), Status> {
-        let Some(version) = heartbeat.disabled_version else { return Ok(()) };
-        let is_lost = |state: &State| state.has_lost_kill_switch(version);
-        if !self.controller.group.read_state(is_lost)
-            || !self.controller.read_state(is_lost).await?
-        {
-            return Ok(());
-        }
-        let action = format!(
-            "applied enabled = false, which agent {} has from the lost settings version {version}",
-            heartbeat.name
-        );
-        let command = Command::ChangeSettings {
-            change: SettingsChange::Adjust { enabled: Some(false), sample_ratio: None },
-            closed_timestamp: Timestamp::default(),
-            log_version: 0,
-            has_lost_fingerprint: false,
-        };
-        self.propose_audited(action, command).await.map(drop)
     }
 
     async fn handle_worker_heartbeat(
@@ -170,13 +152,30 @@ impl Call {
         self.controller.read_state(build_plan).await
     }
 
-    async fn handle_snapshot_heartbeat(self, heartbeat: SnapshotHeartbeat) -> Result<(), Status> {
-        let controller = self.controller;
-        let exists = controller.registry.lock().record_snapshot_node(heartbeat, Instant::now());
-        if controller.group.read_state(|state| state.has_snapshot_node != exists) {
-            controller.propose(Command::RecordSnapshotNode(exists)).await?;
+    async fn handle_snapshot_heartbeat(
+        self,
+        heartbeat: SnapshotHeartbeat,
+    ) -> Result<Option<u64>, Status> {
+        let (controller, now) = (self.controller, Instant::now());
+        let read_assignment = |state: &State| state.snapshot_assignment.clone();
+        let current = controller.read_state(read_assignment).await?;
+        let next = controller.registry.lock().snapshot_election.record_heartbeat(
+            &heartbeat,
+            current.as_ref(),
+            now,
+        );
+        if let Some(next) = next {
+            controller.propose(Command::AssignSnapshotNode(next)).await?;
         }
-        Ok(())
+        let current = controller.group.read_state(read_assignment);
+        let epoch = current.filter(|it| it.incarnation == heartbeat.incarnation).map(|it| it.epoch);
+        if epoch.is_some() || matches!(heartbeat.state, SnapshotState::Failed { .. }) {
+            let exists = controller.registry.lock().record_snapshot_node(heartbeat, Instant::now());
+            if controller.group.read_state(|state| state.has_snapshot_node != exists) {
+                controller.propose(Command::RecordSnapshotNode(exists)).await?;
+            }
+        }
+        Ok(epoch)
     }
 
     async fn change_settings(self, change: SettingsChange) -> Result<VersionedSettings, Status> {
@@ -214,6 +213,10 @@ impl Call {
             };
             self.propose_audited(action, command).await?;
         }
+        // If the log is down, the reconciler does this later.
+        if let Ok(shard) = controller.log.get_shard_status(ShardId(0)).await {
+            _ = controller.synchronize_kill_switch(&[shard]).await;
+        }
 
         let mut applied = controller.group.watch_applied_end_index();
         let confirmation = async {
@@ -245,7 +248,35 @@ impl Call {
         self.propose_audited(format!("removed generation {id}"), command).await.map(drop)
     }
 
-    async fn start_run(self, (request_id, request): (u64, RunRequest)) -> Result<Run, Status> {
+    async fn replay_run(self, request: ReplayRequest) -> Result<Run, Status> {
+        let ReplayRequest { request_id, range_of, spec_of, is_mismatches_only, user } = request;
+        let Run { start, end, .. } = self.get_ended_run(range_of).await?;
+        let spec = RunSpec {
+            pace: Pace::Maximum,
+            mismatches_of: is_mismatches_only.then_some(range_of),
+            ..self.controller.get_run(Some(spec_of)).await?.spec
+        };
+        self.start_run(request_id, RunRequest { spec, start: Some(start), end }, Some(user)).await
+    }
+
+    async fn get_ended_run(&self, id: RunId) -> Result<Run, Status> {
+        let run = self.controller.get_run(Some(id)).await?;
+        if run.is_running() {
+            let advice = format!("use `shadowtee run stop {id} --wait` first");
+            return Err(Status::Rejected(format!("run {id} is still running: {advice}")));
+        }
+        Ok(run)
+    }
+
+    async fn start_run(
+        self,
+        request_id: u64,
+        mut request: RunRequest,
+        user: Option<String>,
+    ) -> Result<Run, Status> {
+        if request.spec.control.is_none() {
+            return Err(Status::Rejected(RunSpec::NO_CONTROL_MESSAGE.into()));
+        }
         let controller = &self.controller;
         let shards = controller.read_every_shard().await?;
         let histories = controller.log.get_shard_histories().await.map_err(convert_log_error)?;
@@ -254,7 +285,24 @@ impl Call {
         let last_log_run_id = open_ids.chain(deleted_ids).max().copied().unwrap_or_default();
         let (now, slot_table) =
             (controller.get_cluster_time().await?, controller.log.get_slot_table());
-        let action = format!("started a run of {}", request.spec.candidate.name);
+        if request.spec.replay.sandboxes_per_shard == 0 {
+            let demand =
+                estimate_demand(&shadowtee_log::sum_ledgers(&shards), request.end.is_none());
+            let capacity = controller.registry.lock().sum_partition_capacities(Instant::now());
+            request.spec.replay.sandboxes_per_shard =
+                divide_among_shards(demand.min(capacity), &slot_table);
+        }
+        let mut action = format!("{NEW_RUN_ACTION} of {}", request.spec.candidate.name);
+        // Every attempt at a partition must select the same sessions.
+        if let Some(id) = request.spec.mismatches_of {
+            self.get_ended_run(id).await?;
+            let summary = controller.log.get_run_summary(id).await.map_err(convert_log_error)?;
+            if summary.verdicts.mismatches == 0 {
+                return Err(Status::Rejected(format!("run {id} has no mismatch to replay")));
+            }
+            action += &format!(" on the mismatches of run {id}");
+        }
+        action.extend(user.map(|user| format!(" (for {user})")));
         // A shard that a split added has had no capture before that split.
         let purge_times = shards.iter().filter_map(|shard| {
             let start = slot_table.get_origin(shard.shard).map(|split| split.after);

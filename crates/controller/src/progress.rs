@@ -5,11 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use shadowtee_capture::{DropCounts, DropReason, RunId, SlotRange, Timestamp};
-use shadowtee_cluster::{Pace, Run};
+use shadowtee_cluster::{ClusterStatus, Pace, Run, RunProgress};
 use shadowtee_log::{Ledger, ShardStatus};
+
+use crate::run_progress::{OLDEST_REQUEST_DELAY, RateMeter, RunObservation};
 
 /// A partition is stalled after this long without progress, beyond the waits that are configured.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// A partition that settles later requests is stalled once its oldest has taken this long.
+const OLDEST_REQUEST_TIMEOUT: Duration = Duration::from_mins(5);
 /// Drops without any success are a problem if they span this long, and the last one is this recent.
 const MIN_DROP_DURATION: Duration = Duration::from_secs(5);
 const MAX_DROP_AGE: Duration = Duration::from_secs(30);
@@ -62,7 +66,18 @@ impl Outcomes {
 struct Wait {
     cursor: Timestamp,
     started_at: Instant,
+    /// The highest count of settled requests that an owner has reported at `cursor`.
+    settled_count: Option<u64>,
+    /// When `cursor` or `settled_count` last changed.
+    changed_at: Instant,
     timeout: Duration,
+}
+
+impl Wait {
+    fn is_stalled(&self, now: Instant) -> bool {
+        now - self.changed_at >= self.timeout
+            || now - self.started_at >= self.timeout + OLDEST_REQUEST_TIMEOUT
+    }
 }
 
 #[derive(Default)]
@@ -70,6 +85,8 @@ pub struct ProgressMonitor {
     /// By run, and for the cluster under `None`.
     outcomes: BTreeMap<Option<RunId>, Outcomes>,
     waits: BTreeMap<(RunId, SlotRange), Wait>,
+    /// Of the runs that have had a replaying partition.
+    rates: BTreeMap<RunId, RateMeter>,
     /// The count of `log_lost`, and when this controller first saw it.
     log_loss: Option<(u64, Instant)>,
 }
@@ -83,9 +100,16 @@ impl ProgressMonitor {
         if self.log_loss.is_none_or(|(count, _)| count != lost_count) {
             self.log_loss = Some((lost_count, now));
         }
+        self.rates.retain(|id, _| runs.iter().any(|run| run.id == *id));
+        for (id, meter) in &mut self.rates {
+            if let Some(counts) = ledger.runs.get(id) {
+                meter.record_count(counts.saved.saturating_sub(counts.pending), now);
+            }
+        }
         let run_counts = runs.iter().filter_map(|run| {
             let counts = ledger.runs.get(&run.id)?;
-            Some((Some(run.id), counts.compared, &counts.dropped))
+            let success_count = counts.compared + counts.dropped.get(DropReason::NotSelected);
+            Some((Some(run.id), success_count, &counts.dropped))
         });
         for (id, success_count, drops) in
             run_counts.chain([(None, ledger.cluster.saved, &cluster_drops)])
@@ -96,13 +120,14 @@ impl ProgressMonitor {
         }
     }
 
-    /// Records the cursors of the running `runs`.
+    /// Records the cursors of the running `runs`. `get_settled_count` returns `None` for a partition
+    /// that is not replaying.
     pub fn record_cursors(
         &mut self,
         shards: &[ShardStatus],
         runs: &[&Run],
         closing_lag: Duration,
-        is_replaying: impl Fn(&Run, SlotRange) -> bool,
+        get_settled_count: impl Fn(&Run, SlotRange) -> Option<u64>,
         now: Instant,
     ) {
         let previous_waits = std::mem::take(&mut self.waits);
@@ -115,7 +140,11 @@ impl ProgressMonitor {
                 let has_due_request = partition.pending > 0
                     && cursor + call_window < shard.health.closed
                     && run.spec.pace == Pace::Maximum;
-                let timeout = match is_replaying(run, partition.slots) {
+                let settled_count = get_settled_count(run, partition.slots);
+                if settled_count.is_some() {
+                    self.rates.entry(run.id).or_default();
+                }
+                let timeout = match settled_count.is_some() {
                     _ if partition.state.is_finished() || !due_slots.contains(&partition.slots) => {
                         continue;
                     }
@@ -125,7 +154,13 @@ impl ProgressMonitor {
                 };
                 let previous = previous_waits.get(&key).filter(|wait| wait.cursor == cursor);
                 let started_at = previous.map_or(now, |wait| wait.started_at);
-                self.waits.insert(key, Wait { cursor, started_at, timeout });
+                // A restart of the partition resets its count, which is no progress.
+                let unchanged =
+                    previous.filter(|wait| settled_count <= wait.settled_count.max(Some(0)));
+                let changed_at = unchanged.map_or(now, |wait| wait.changed_at);
+                let settled_count = settled_count.max(previous.and_then(|wait| wait.settled_count));
+                self.waits
+                    .insert(key, Wait { cursor, started_at, settled_count, changed_at, timeout });
             }
         }
     }
@@ -133,8 +168,23 @@ impl ProgressMonitor {
     /// Returns the stalled partitions of `run`, each with the time since its last progress.
     pub fn list_stalls(&self, run: RunId, now: Instant) -> Vec<(SlotRange, Duration)> {
         let waits = self.waits.iter().filter(|((id, _), _)| *id == run);
-        let stalls = waits.filter(|(_, wait)| now - wait.started_at >= wait.timeout);
+        let stalls = waits.filter(|(_, wait)| wait.is_stalled(now));
         stalls.map(|(&(_, slots), wait)| (slots, now - wait.started_at)).collect()
+    }
+
+    /// Returns the progress of the running `run`. `shards` must be every shard.
+    pub fn build_run_progress(
+        &self,
+        run: &Run,
+        shards: &[ShardStatus],
+        status: &ClusterStatus,
+        now: Instant,
+    ) -> RunProgress {
+        let waits = self.waits.iter().filter(|((id, _), _)| *id == run.id).map(|(_, wait)| wait);
+        let blocked = waits.filter(|wait| now - wait.started_at >= OLDEST_REQUEST_DELAY);
+        let blocked_cursor = blocked.map(|wait| wait.cursor).min();
+        let rate = self.rates.get(&run.id).and_then(RateMeter::compute_rate);
+        RunObservation { run, shards, status, rate, blocked_cursor }.build_progress()
     }
 
     /// Describes the saved captures that the log has lost, while their count is recent.
@@ -165,6 +215,20 @@ mod tests {
             ledger.cluster.dropped.add(DropReason::LogLost, lost_count);
             monitor.record_ledger(&ledger, &[], now);
             assert_eq!(monitor.describe_log_loss(now).is_some(), is_expected, "minute {minute}");
+        }
+    }
+
+    #[test]
+    fn a_partition_that_settles_later_requests_stalls_only_after_a_longer_timeout() {
+        let (started_at, timeout) = (Instant::now(), STALL_TIMEOUT);
+        for (changed_second, second, is_expected) in
+            [(0, 14, false), (0, 15, true), (60, 74, false), (60, 75, true), (315, 315, true)]
+        {
+            let [changed_at, now] =
+                [changed_second, second].map(|second| started_at + Duration::from_secs(second));
+            let (cursor, settled_count) = (Timestamp(0), Some(1));
+            let wait = Wait { cursor, started_at, settled_count, changed_at, timeout };
+            assert_eq!(wait.is_stalled(now), is_expected, "second {second}");
         }
     }
 

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use shadowtee_capture::{Epoch, SlotRange, SlotTable};
 use shadowtee_cluster::{Assignment, Run, RunChange, WorkerId};
-use shadowtee_log::{Ledger, LogError, PartitionId, PartitionState, ShardStatus, sum_ledgers};
+use shadowtee_log::{
+    Ledger, LogError, PartitionId, PartitionState, ShardStatus, get_segment_duration, sum_ledgers,
+};
 use shadowtee_rpc::Status;
 
 use crate::fingerprints::has_lost_fingerprint;
@@ -20,7 +22,6 @@ use crate::{Controller, convert_log_error};
 const INTERVAL: Duration = Duration::from_millis(250);
 /// More than the clock error of any capture that the log accepts.
 const CLOCK_MARGIN: Duration = Duration::from_secs(1);
-const RETAINED_LOG_BYTES: u64 = 64 << 20;
 
 impl Controller {
     pub(crate) async fn reconcile_forever(&self) {
@@ -31,8 +32,15 @@ impl Controller {
                 *self.registry.lock() = Registry::default();
                 *self.progress.lock() = Default::default();
             }
-            self.group.purge_before(self.group.find_retention_index(RETAINED_LOG_BYTES));
             drop(tokio::time::timeout(INTERVAL, self.changed.notified()).await);
+        }
+    }
+
+    /// Replaces the applied entries with a checkpoint, so that they do not keep what was deleted.
+    pub(crate) async fn purge_entries_forever(&self) {
+        loop {
+            tokio::time::sleep(get_segment_duration(&self.config.storage)).await;
+            self.group.purge_before(u64::MAX);
         }
     }
 
@@ -51,8 +59,11 @@ impl Controller {
             self.assign_partitions(&shards),
             async { self.log.announce_producers(&shards).await.map_err(convert_log_error) },
             self.freeze_omissions(&shards, has_every_shard),
+            self.record_shard_members(&shards),
+            self.settle_lost_verdicts(&shards),
+            self.synchronize_kill_switch(&shards),
         );
-        for error in <[_; 5]>::from(results).into_iter().filter_map(Result::err) {
+        for error in <[_; 8]>::from(results).into_iter().filter_map(Result::err) {
             tracing::warn!(%error, "reconciliation failed and will be repeated");
         }
     }
@@ -180,8 +191,9 @@ impl Controller {
                     needs_restart: registry.needs_restart(assignment, now)
                         || get_log_state(assignment)
                             .is_some_and(|state| state.epoch > assignment.epoch),
-                    is_replaying: owner
-                        .is_some_and(|owner| registry.is_replaying(owner, assignment)),
+                    is_replaying: owner.is_some_and(|owner| {
+                        registry.get_settled_count(owner, assignment).is_some()
+                    }),
                     is_run_ending: ending_runs.contains(&assignment.run),
                 })
                 .collect();
@@ -215,17 +227,14 @@ impl Controller {
         self.group.read_state(|state| {
             let runs: Vec<_> = state.runs.values().filter(|run| run.is_running()).collect();
             let (registry, now) = (self.registry.lock(), Instant::now());
-            let is_replaying = |run: &Run, slots: SlotRange| {
-                run.partitions.iter().filter(|partition| partition.slots == slots).any(
-                    |partition| {
-                        let assignment = Assignment { run: run.id, slots, epoch: partition.epoch };
-                        partition.owner.iter().any(|owner| registry.is_replaying(owner, assignment))
-                    },
-                )
+            let get_settled_count = |run: &Run, slots: SlotRange| {
+                let partition = run.partitions.iter().find(|partition| partition.slots == slots)?;
+                let assignment = Assignment { run: run.id, slots, epoch: partition.epoch };
+                registry.get_settled_count(partition.owner.as_ref()?, assignment)
             };
             let (mut progress, closing_lag) =
                 (self.progress.lock(), self.config.storage.closing_lag);
-            progress.record_cursors(shards, &runs, closing_lag, is_replaying, now);
+            progress.record_cursors(shards, &runs, closing_lag, get_settled_count, now);
             ledger.into_iter().for_each(|ledger| progress.record_ledger(ledger, &runs, now));
         });
     }

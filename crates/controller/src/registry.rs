@@ -11,6 +11,7 @@ use shadowtee_cluster::{
 };
 
 use crate::restarts::Restarts;
+use crate::snapshot_election::SnapshotElection;
 
 /// The delay before a failed partition starts again. It doubles with each consecutive failure.
 const FIRST_RESTART_DELAY: Duration = Duration::from_millis(500);
@@ -38,6 +39,8 @@ pub struct Registry {
     agents: BTreeMap<String, Received<AgentHeartbeat>>,
     workers: BTreeMap<String, Received<WorkerHeartbeat>>,
     gateways: BTreeMap<ProducerId, Received<()>>,
+    pub snapshot_election: SnapshotElection,
+    /// The active one, or one that has failed.
     snapshot_node: Option<Received<SnapshotHeartbeat>>,
     snapshot_error: Option<Received<String>>,
     /// By `ROLE NAME`.
@@ -191,6 +194,12 @@ impl Registry {
         workers.map(|worker| &worker.content.worker).collect()
     }
 
+    /// Returns how many partitions the workers have processors and memory for.
+    pub fn sum_partition_capacities(&self, now: Instant) -> u64 {
+        let workers = self.workers.values().filter(|worker| worker.is_recent(now));
+        workers.map(|worker| worker.content.partition_capacity).sum()
+    }
+
     /// Whether `worker` was replaced by a restart, or has been silent while others were heard.
     pub fn is_lost(&self, worker: &WorkerId) -> bool {
         let received = self.workers.get(&worker.name);
@@ -201,12 +210,11 @@ impl Registry {
             })
     }
 
-    pub fn is_replaying(&self, owner: &WorkerId, assignment: Assignment) -> bool {
-        let mut partitions =
-            self.workers.get(&owner.name).into_iter().flat_map(|worker| &worker.content.partitions);
-        partitions.any(|status| {
-            status.assignment == assignment && status.phase == PartitionPhase::Replaying
-        })
+    /// Returns the requests that `owner` has settled under `assignment`, if it is replaying that.
+    pub fn get_settled_count(&self, owner: &WorkerId, assignment: Assignment) -> Option<u64> {
+        let mut partitions = self.workers.get(&owner.name)?.content.partitions.iter();
+        let status = partitions.find(|status| status.assignment == assignment)?;
+        (status.phase == PartitionPhase::Replaying).then_some(status.activity.settled_count)
     }
 
     /// Whether `assignment` has failed and its restart delay has passed.

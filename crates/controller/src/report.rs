@@ -22,15 +22,16 @@ impl Controller {
         let mut drops = self.log.get_run_drops(run.id, range).await.map_err(convert_log_error)?;
         let shards = self.read_every_shard().await?;
         drops.add_partial_reports(&shards, self.config.cluster.shard_count.into(), range);
-        let find_problems = async {
+        let read_health = async {
             if !run.is_running() {
-                return Ok(Vec::new());
+                return Ok((Vec::new(), None));
             }
             let shards = std::future::ready(shards.iter().cloned().map(Ok).collect());
-            Ok::<_, Status>(self.collect_status(shards, Some(run.id)).await?.problems)
+            let mut status = self.collect_status(shards, Some(run.id)).await?;
+            Ok::<_, Status>((status.problems, status.runs.pop()))
         };
-        let (summary, problems) = tokio::join!(self.log.get_run_summary(run.id), find_problems);
-        let (summary, problems) = (summary.map_err(convert_log_error)?, problems?);
+        let (summary, health) = tokio::join!(self.log.get_run_summary(run.id), read_health);
+        let (summary, (problems, progress)) = (summary.map_err(convert_log_error)?, health?);
         let ledgers = sum_ledgers(&shards);
 
         let created_at = shards.iter().map(|shard| shard.health.now).max().unwrap_or_default();
@@ -53,6 +54,7 @@ impl Controller {
                 ..build_ledger(&run, &ledgers, request_drops, closed)
             },
             problems,
+            progress,
             masking_drops: omissions.masking_drops.unwrap_or(BTreeMap::from_iter(route_drops)),
             dropped_call_count: omissions.dropped_call_count.unwrap_or(call_drops.total()),
             unclassified_fields: omissions.unclassified_fields,

@@ -29,6 +29,9 @@ pub enum DatabaseError {
         /// The end of its output.
         output: String,
     },
+    /// A database cannot return to its baseline.
+    #[error("{0}")]
+    Undo(String),
     /// A statement or connection failed.
     #[error("cannot {action}: {cause}")]
     Sql {
@@ -51,6 +54,9 @@ pub enum DatabaseError {
         /// What is wrong.
         reason: String,
     },
+    /// An extract of a snapshot is too large or invalid.
+    #[error("{0}")]
+    Extract(String),
     /// The log of production's changes could not be read or written.
     #[error("cannot use the change log {path}: {reason}")]
     ChangeLog {
@@ -67,6 +73,9 @@ pub enum DatabaseError {
         /// What the source answered.
         reason: String,
     },
+    /// The log's copy of a snapshot or of the change log could not be changed.
+    #[error("cannot update the copies on the log nodes: {0}")]
+    Replicas(shadowtee_log::FileError),
     /// A snapshot could not be fetched from another machine.
     #[error("cannot fetch the snapshot {name}: {reason}")]
     Fetch {
@@ -75,6 +84,12 @@ pub enum DatabaseError {
         /// What failed.
         reason: String,
     },
+}
+
+impl From<shadowtee_log::FileError> for DatabaseError {
+    fn from(error: shadowtee_log::FileError) -> Self {
+        Self::Replicas(error)
+    }
 }
 
 impl DatabaseError {

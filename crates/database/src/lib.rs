@@ -12,10 +12,12 @@ mod changes;
 pub mod decoding;
 mod error;
 mod false_values;
+mod library;
 mod logical;
 mod migration;
 mod programs;
 pub mod replication;
+mod reversal;
 mod server;
 mod server_log;
 mod setup;
@@ -23,27 +25,35 @@ mod shadow;
 mod spool;
 mod standby;
 mod store;
+mod undo;
 mod writer;
 
-pub use crate::changes::{ChangeBatch, ChangeStream, DatabaseEvent, Transaction};
+pub use crate::changes::{
+    CatalogTable, ChangeBatch, ChangeStream, DatabaseEvent, Transaction, mark_transaction_ids,
+};
 pub use crate::error::{DatabaseError, SqlContext, describe_sql_error};
+pub use crate::false_values::{set_column_to_true, visit_false_values};
+pub use crate::library::ServerLibrary;
 pub use crate::logical::LogicalDatabase;
 pub use crate::migration::{MigrationEffect, MigrationObserver};
 pub use crate::programs::{Programs, find_programs};
 pub use crate::server::{
-    ADMIN_OPTIONS, ADMIN_ROLE, BACKUP_LABEL_FILE, Connector, Server, ServerSpec,
-    TEXT_FORMAT_OPTIONS, get_file_owner, initialize_cluster,
+    ADMIN_OPTIONS, ADMIN_ROLE, BACKUP_LABEL_FILE, Connector, DEFAULT_PORT, Server, ServerSpec,
+    TEXT_FORMAT_OPTIONS, create_admin_config, get_file_owner, initialize_cluster,
 };
 pub use crate::server_log::ConnectionCount;
-pub use crate::setup::{SequenceValues, SetupSession};
-pub use crate::shadow::{DatabaseImage, ShadowDatabase};
+pub use crate::setup::SetupSession;
+pub use crate::shadow::{DatabaseImage, ServerMonitor, ShadowDatabase};
 pub use crate::store::{
-    ChangeLogBatch, ChangeLogDescription, ChangeLogReader, ChangeLogWriter, ClusterDescription,
-    LoggedChange, LoggedTransaction, Manifest, ManifestFile, PartialSnapshot, Snapshot,
-    SnapshotDescription, SnapshotStore,
+    ChangeLogBatch, ChangeLogDescription, ChangeLogReader, ChangeLogTail, ChangeLogUploader,
+    ChangeLogWriter, Checkpoint, ClusterDescription, ExtractSelection, LoggedChange,
+    LoggedTransaction, Manifest, ManifestFile, PartialSnapshot, Segment, Snapshot,
+    SnapshotDescription, SnapshotExtract, SnapshotStore, SnapshotUploader,
 };
+pub use crate::undo::{DatabaseCommits, UndoableDatabase};
 pub use crate::writer::{
-    RowWriter, SourceWriter, StatementError, StoredRows, TriggerName, list_triggers,
+    Assignment, PatchOperation, PatchWriter, Precedence, RowWriter, SourceWriter, StatementError,
+    StoredRows, TriggerName, list_triggers,
 };
 
 /// Puts every schema on the search path of a session, and returns the path.
@@ -52,6 +62,11 @@ pub const SEARCH_PATH_STATEMENT: &str = include_str!("search_path.sql");
 /// Returns `name` as an SQL identifier.
 pub fn quote_identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// Returns what precedes the schema of a table of the database `name` in the merged change log.
+fn format_schema_prefix(name: Option<&str>) -> String {
+    name.map(|name| format!("{name}:")).unwrap_or_default()
 }
 
 /// Runs `work` on a thread that may block.

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::error::Result;
+use crate::error::{Result, SqlContext};
 use crate::{ChangeLogDescription, ChangeStream, RowWriter, Server, SetupSession};
 
 /// Opens the worker's sessions in one database of a [`ShadowDatabase`](crate::ShadowDatabase).
@@ -28,9 +28,39 @@ impl LogicalDatabase<'_> {
         self.server.connector().connect(self.database_name).await
     }
 
+    /// Returns the parameters of [`connect_as_admin`](Self::connect_as_admin), without an address.
+    pub fn create_admin_config(self) -> tokio_postgres::Config {
+        crate::server::create_admin_config(self.database_name)
+    }
+
+    /// Removes the event triggers and function wrappers that a change stream has installed, if any.
+    pub async fn remove_change_reporting(self) -> Result<()> {
+        let client = self.connect_as_admin().await?;
+        let result = client.batch_execute(include_str!("changes/remove_reporting.sql")).await;
+        result.describe_sql("remove the event triggers that report DDL")
+    }
+
+    /// Gives each logged table a default partition, for the rows of those that production adds later.
+    pub async fn add_default_partitions(self) -> Result<()> {
+        let Some(ChangeLogDescription { tables, .. }) = self.change_log.map(|it| &**it) else {
+            return Ok(());
+        };
+        let (client, action) = (self.connect_as_admin().await?, "add the default partitions");
+        let (schemas, names): (Vec<_>, Vec<_>) = tables.iter().cloned().unzip();
+        let row =
+            client.query_one(include_str!("default_partitions.sql"), &[&schemas, &names]).await;
+        client.batch_execute(row.describe_sql(action)?.get(0)).await.describe_sql(action)
+    }
+
     /// Opens a session that applies production's changes and undoes the service's.
     pub async fn open_row_writer(self) -> Result<RowWriter> {
-        RowWriter::create(self.connect_as_admin().await?, self.change_log.cloned()).await
+        RowWriter::create(self, false).await
+    }
+
+    /// Opens a session that applies production's changes to a server without a change stream, whose past
+    /// states stay readable. It truncates a table by deleting its rows. No call of it may be cancelled.
+    pub async fn open_applier(self) -> Result<RowWriter> {
+        RowWriter::create(self, true).await
     }
 
     /// Opens a session that prepares the execution of a request.

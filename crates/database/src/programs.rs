@@ -31,15 +31,24 @@ impl Programs {
         prefix.map(PathBuf::from).into_iter().collect()
     }
 
+    /// Returns the output of `postgres --version`. It blocks.
+    pub fn read_version(&self) -> std::io::Result<String> {
+        read_version(&self.get_path("postgres"))
+    }
+
     fn inspect(bin_directory: &Path) -> Option<Self> {
         if !REQUIRED_PROGRAMS.iter().all(|name| bin_directory.join(name).is_file()) {
             return None;
         }
         let postgres_path = bin_directory.join("postgres").canonicalize().ok()?;
-        let output = Command::new(&postgres_path).arg("--version").output().ok()?;
-        let major_version = parse_major_version(&String::from_utf8_lossy(&output.stdout))?;
+        let major_version = parse_major_version(&read_version(&postgres_path).ok()?)?;
         Some(Self { bin_directory: postgres_path.parent()?.into(), major_version })
     }
+}
+
+fn read_version(postgres_path: &Path) -> std::io::Result<String> {
+    let output = Command::new(postgres_path).arg("--version").output()?;
+    Ok(String::from_utf8_lossy(&output.stdout).into())
 }
 
 /// Finds a release of PostgreSQL in `bin_directory`, or else in the usual directories and `PATH`.

@@ -181,6 +181,20 @@ impl ReplicationConnection {
         }
     }
 
+    /// Returns the position at which the server's `timeline` or one of its ancestors has left `ancestor`.
+    pub async fn find_timeline_end(
+        &mut self,
+        timeline: &str,
+        ancestor: &str,
+    ) -> Result<Option<Lsn>> {
+        // The first timeline has no history.
+        let Ok(number @ 2..) = timeline.parse::<u32>() else { return Ok(None) };
+        let columns = self.query_row(&format!("TIMELINE_HISTORY {number}")).await?;
+        let mut entries = columns.iter().skip(1).flat_map(|content| content.lines());
+        let entry = entries.find_map(|line| line.strip_prefix(ancestor)?.strip_prefix('\t'));
+        entry.and_then(|entry| entry.split('\t').next()).map(str::parse).transpose()
+    }
+
     async fn query_row(&mut self, command: &str) -> Result<Vec<String>> {
         frontend::query(command, &mut self.output).map_err(to_error)?;
         let mut columns = Vec::new();

@@ -25,7 +25,7 @@ use crate::replication::ReplicationConnection;
 use crate::server_log::{LINE_PREFIX, ServerLog};
 use crate::spool::SpooledSocket;
 use crate::standby::{PRIMARY_SOCKET_PATH, add_standby_settings};
-use crate::{ConnectionCount, Programs};
+use crate::{ConnectionCount, Programs, ServerLibrary};
 
 /// The cluster's bootstrap superuser. It can connect only through the unix socket, which the
 /// service cannot see.
@@ -51,7 +51,8 @@ const SOCKET_PATH: &str = "/postgresql/socket";
 const HBA_PATH: &str = "/postgresql/pg_hba.conf";
 const CERTIFICATE_PATH: &str = "/postgresql/server.crt";
 const KEY_PATH: &str = "/postgresql/server.key";
-const DEFAULT_PORT: u16 = 5432;
+/// The port of a server without a listen address.
+pub const DEFAULT_PORT: u16 = 5432;
 const STARTUP_TIMEOUT: Duration = Duration::from_mins(10);
 /// A copy of a running cluster replays the WAL that was written while it was made.
 const RECOVERY_TIMEOUT: Duration = Duration::from_hours(12);
@@ -132,14 +133,15 @@ pub struct Server {
 impl Server {
     /// Starts a server and waits until it accepts connections.
     pub async fn start(sandbox: &Sandbox, spec: ServerSpec<'_>) -> Result<Self> {
-        Self::start_as(sandbox, spec, None).await
+        Self::start_as(sandbox, spec, None, None).await
     }
 
-    /// With `primary`, the server is its hot standby, and shares its log.
-    pub(crate) async fn start_as(
+    /// Like [`start`](Self::start). With `primary`, the server is its hot standby, and shares its log.
+    pub async fn start_as(
         sandbox: &Sandbox,
         mut spec: ServerSpec<'_>,
         primary: Option<&Self>,
+        library: Option<&ServerLibrary>,
     ) -> Result<Self> {
         if !spec.socket_directory.exists() {
             get_file_owner().create_directory(spec.socket_directory)?;
@@ -162,7 +164,7 @@ impl Server {
         }
         let is_backup = spec.data_directory.join(BACKUP_LABEL_FILE).exists();
         let timeout = if is_backup { RECOVERY_TIMEOUT } else { STARTUP_TIMEOUT };
-        let mut process_spec = describe_server(sandbox, &spec, port)?;
+        let mut process_spec = describe_server(sandbox, &spec, port, library)?;
         process_spec.data_directories.extend(primary.map(|primary| {
             bind_directory(&primary.connector.socket_directory, PRIMARY_SOCKET_PATH)
         }));
@@ -185,6 +187,10 @@ impl Server {
     /// Connects as the superuser.
     pub fn connector(&self) -> &Connector {
         &self.connector
+    }
+
+    pub(crate) fn process(&self) -> &Process {
+        &self.process
     }
 
     pub(crate) fn log(&self) -> &ServerLog {
@@ -226,7 +232,12 @@ impl Server {
     }
 }
 
-fn describe_server(sandbox: &Sandbox, spec: &ServerSpec<'_>, port: u16) -> Result<ProcessSpec> {
+fn describe_server(
+    sandbox: &Sandbox,
+    spec: &ServerSpec<'_>,
+    port: u16,
+    library: Option<&ServerLibrary>,
+) -> Result<ProcessSpec> {
     let hba_rules = format!(
         "local all,replication all trust\nhost all {ADMIN_ROLE} all reject\nhost all all all trust\n"
     );
@@ -249,6 +260,9 @@ fn describe_server(sandbox: &Sandbox, spec: &ServerSpec<'_>, port: u16) -> Resul
         set("ssl", "on");
         set("ssl_cert_file", CERTIFICATE_PATH);
         set("ssl_key_file", KEY_PATH);
+    }
+    if let Some(library) = library {
+        library.add_settings(&mut settings);
     }
     let arguments = settings.iter().map(|(name, value)| format!("--{name}={value}"));
     let arguments = ["-D".into(), DATA_PATH.into()].into_iter().chain(arguments);
@@ -274,7 +288,11 @@ fn describe_server(sandbox: &Sandbox, spec: &ServerSpec<'_>, port: u16) -> Resul
         }
     }
     let process_spec = create_process_spec(spec.programs, "postgres", arguments);
-    Ok(ProcessSpec { files, data_directories, environment, ..process_spec })
+    let mut process_spec = ProcessSpec { files, data_directories, environment, ..process_spec };
+    if let Some(library) = library {
+        library.add_to_process(&mut process_spec);
+    }
+    Ok(process_spec)
 }
 
 fn create_process_spec(
@@ -299,6 +317,14 @@ fn describe_exit(
     let status = status.map_or_else(|error| error.to_string(), |status| status.to_string());
     let outcome = format!("ended ({status})");
     DatabaseError::Program { program, outcome, output: log.get_last_lines() }
+}
+
+/// Returns the superuser's connection parameters for `database`, without an address.
+pub fn create_admin_config(database: &str) -> tokio_postgres::Config {
+    let mut config = tokio_postgres::Config::new();
+    config.user(ADMIN_ROLE).dbname(database);
+    config.options(format!("{TEXT_FORMAT_OPTIONS} {ADMIN_OPTIONS}"));
+    config
 }
 
 /// Opens superuser connections to one server through its unix socket.
@@ -348,9 +374,7 @@ impl Connector {
         &self,
         database: &str,
     ) -> Result<(Client, mpsc::Receiver<Notification>)> {
-        let mut config = tokio_postgres::Config::new();
-        config.user(ADMIN_ROLE).dbname(database);
-        config.options(format!("{TEXT_FORMAT_OPTIONS} {ADMIN_OPTIONS}"));
+        let config = create_admin_config(database);
         let result = config.connect_raw(self.connect_socket().await?, NoTls).await;
         let (client, mut connection) = result.describe_sql("connect to the sandboxed database")?;
         let (sender, receiver) = mpsc::channel(MAX_NOTIFICATION_COUNT);

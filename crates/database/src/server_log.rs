@@ -1,7 +1,11 @@
 //! Reads a server's standard error.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::future::poll_fn;
+use std::os::fd::{AsFd, OwnedFd};
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
@@ -21,6 +25,12 @@ const HOST_FAILURE_CODES: [&str; 6] =
     ["53000", "53100", OUT_OF_MEMORY_CODE, "58030", "XX001", "XX002"];
 const OUT_OF_MEMORY_CODE: &str = "53200";
 const CORRUPTION_CLASS: &str = "XX";
+/// The server logs one of these before it ends its sessions because one of its processes has died.
+const CRASH_LINES: [&str; 2] = [
+    "LOG:  terminating any other active server processes",
+    "FATAL:  terminating connection due to unexpected postmaster exit",
+];
+const PIPE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_LINE_BYTES: u64 = 1024;
 const MAX_LINE_COUNT: usize = 12;
 const MAX_CLIENT_COUNT: usize = 256;
@@ -45,6 +55,8 @@ pub(crate) struct ServerLog {
     state: Arc<Mutex<State>>,
     /// The highest barrier that has been logged, or `u64::MAX` after the end of the log.
     last_barrier: watch::Sender<u64>,
+    /// The first output. It is locked while bytes have left it and are not in `state` yet.
+    pipe: Arc<Mutex<Option<OwnedFd>>>,
 }
 
 #[derive(Default)]
@@ -53,6 +65,7 @@ struct State {
     connection_counts: BTreeMap<(String, String), u64>,
     first_host_failure: Option<String>,
     has_corruption: bool,
+    has_crashed: bool,
     /// By process ID: its last transaction with a `NOTIFY`, and the channels.
     pending_channels: BTreeMap<i32, (String, BTreeSet<String>)>,
     /// Each with its database.
@@ -87,8 +100,29 @@ impl State {
 
 impl ServerLog {
     /// Reads `output` to its end.
-    pub(crate) async fn collect_output(self, output: Option<impl AsyncRead + Unpin>) {
-        let Some(mut reader) = output.map(BufReader::new) else { return };
+    pub(crate) async fn collect_output(self, output: Option<impl AsyncRead + AsFd + Unpin>) {
+        let Some(output) = output else { return };
+        if let pipe @ None = &mut *self.pipe.lock() {
+            *pipe = output.as_fd().try_clone_to_owned().ok();
+        }
+        let mut reading = pin!(self.read_lines(BufReader::new(output)));
+        poll_fn(|context| {
+            let _pipe = self.pipe.lock();
+            reading.as_mut().poll(context)
+        })
+        .await;
+    }
+
+    /// Waits until every line that was written before the call has been read.
+    pub(crate) async fn wait_until_read(&self) {
+        let has_bytes =
+            |pipe: &OwnedFd| rustix::io::ioctl_fionread(pipe).is_ok_and(|count| count > 0);
+        while self.pipe.lock().as_ref().is_some_and(has_bytes) {
+            tokio::time::sleep(PIPE_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn read_lines(&self, mut reader: BufReader<impl AsyncRead + Unpin>) {
         let (mut line, mut is_continuation) = (Vec::new(), false);
         while let Ok(1..) = (&mut reader).take(MAX_LINE_BYTES).read_until(b'\n', &mut line).await {
             let text = String::from_utf8_lossy(&line);
@@ -122,6 +156,7 @@ impl ServerLog {
             state.first_host_failure.get_or_insert_with(|| line.into());
             state.has_corruption |= code.starts_with(CORRUPTION_CLASS);
         }
+        state.has_crashed |= CRASH_LINES.contains(&line);
         if let Some((role, database)) = parse_connection(line) {
             if role != ADMIN_ROLE && state.connection_counts.len() < MAX_CLIENT_COUNT {
                 *state.connection_counts.entry((role.into(), database.into())).or_default() += 1;
@@ -140,6 +175,17 @@ impl ServerLog {
         let _ = self.last_barrier.subscribe().wait_for(|&last| last >= number).await;
         self.find_storage_failure()
             .map_or(Ok(()), |message| Err(DatabaseError::HostFailure(message)))
+    }
+
+    pub(crate) fn check_failures(&self) -> Result<(), DatabaseError> {
+        if let Some(message) = self.find_storage_failure() {
+            return Err(DatabaseError::HostFailure(message));
+        }
+        if !self.state.lock().has_crashed {
+            return Ok(());
+        }
+        let (outcome, output) = ("ended (a process died)".into(), self.get_last_lines());
+        Err(DatabaseError::Program { program: "postgres", outcome, output })
     }
 
     pub(crate) fn find_storage_failure(&self) -> Option<String> {

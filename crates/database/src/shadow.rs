@@ -2,16 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use shadowtee_config::{DatabaseConfig, OverlayBackend};
 use shadowtee_overlay::{
     CopyMethod, Image, Overlay, OwnedDirectory, PathContext, copy_directory, get_directory_size,
 };
-use shadowtee_sandbox::Sandbox;
+use shadowtee_sandbox::{Process, Sandbox};
 
 use crate::error::{DatabaseError, Result};
 use crate::server::RELATIONS_DIRECTORY;
+use crate::server_log::ServerLog;
 use crate::standby::{Standby, add_primary_settings};
 use crate::store::STORES_DIRECTORY;
 use crate::*;
@@ -55,12 +56,14 @@ pub struct DatabaseImage(Arc<ImageState>);
 struct ImageState {
     snapshot: Snapshot,
     programs: Programs,
-    /// The configured name and the name in production of each database. The first has the change log.
+    /// The configured name and the name in production of each database.
     databases: Vec<(Option<String>, String)>,
     /// The configuration keys of the addresses of the server and of its standby.
     address_keys: [String; 2],
     settings: BTreeMap<String, String>,
-    change_log: Option<Arc<ChangeLogDescription>>,
+    quota_bytes: u64,
+    /// By the configured name of each followed database, including those of the snapshot's other servers.
+    change_logs: BTreeMap<Option<String>, Arc<ChangeLogDescription>>,
     /// Each shadow database copies this, except the tables and indexes.
     data_directory: PathBuf,
     relations: Arc<dyn Image>,
@@ -104,6 +107,9 @@ impl DatabaseImage {
                 .chain(REQUIRED_SETTINGS.map(to_owned))
                 .map(|(name, value)| (name.to_ascii_lowercase(), value))
                 .collect();
+            let change_logs = snapshot.manifest().description.list_change_logs().into_iter();
+            let change_logs =
+                change_logs.map(|(name, log)| (name, Arc::new(log.clone()))).collect();
             Ok(Self(Arc::new(ImageState {
                 snapshot,
                 programs,
@@ -112,7 +118,8 @@ impl DatabaseImage {
                     .collect(),
                 address_keys,
                 settings,
-                change_log: description.change_log.map(Arc::new),
+                quota_bytes: config.overlay_quota.as_u64(),
+                change_logs,
                 data_directory,
                 relations,
                 storage: None,
@@ -137,9 +144,50 @@ impl DatabaseImage {
         &self.0.settings
     }
 
-    /// Describes the log of production's later changes, if there is one.
+    /// Describes the log of the unnamed database's later changes, if this is its server and there is one.
     pub fn change_log(&self) -> Option<&Arc<ChangeLogDescription>> {
-        self.0.change_log.as_ref()
+        self.0.change_logs.get(&None).filter(|_| self.0.databases[0].0.is_none())
+    }
+
+    pub(crate) fn find_change_log(
+        &self,
+        name: &Option<String>,
+    ) -> Option<&Arc<ChangeLogDescription>> {
+        self.0.change_logs.get(name)
+    }
+
+    /// Returns the configured name of each followed database on any of the snapshot's servers.
+    pub fn list_followed_names(&self) -> Vec<Option<String>> {
+        self.0.change_logs.keys().cloned().collect()
+    }
+
+    /// Returns the schema and name of each table in the merged change log of those databases.
+    pub fn list_logged_tables(&self) -> Vec<(String, String)> {
+        let tables = self.0.change_logs.iter().flat_map(|(database, log)| {
+            let prefix = crate::format_schema_prefix(database.as_deref());
+            log.tables.iter().map(move |(schema, name)| (format!("{prefix}{schema}"), name.clone()))
+        });
+        tables.collect()
+    }
+
+    /// Iterates over the configured names of this server's databases.
+    pub fn list_database_names(&self) -> impl Iterator<Item = Option<&str>> {
+        self.0.databases.iter().map(|(name, _)| name.as_deref())
+    }
+
+    /// The configuration keys of the addresses of the server and of its replicas.
+    pub fn address_keys(&self) -> &[String; 2] {
+        &self.0.address_keys
+    }
+
+    /// How many of production's databases the server has.
+    pub fn database_count(&self) -> usize {
+        self.0.databases.len()
+    }
+
+    /// The value of `database.overlay_quota`.
+    pub fn quota_bytes(&self) -> u64 {
+        self.0.quota_bytes
     }
 
     /// The release of PostgreSQL that runs the image.
@@ -179,7 +227,12 @@ impl Files {
     }
 
     /// Starts a server on these files, as the standby of `primary` if there is one.
-    async fn start_server(&self, sandbox: &Sandbox, primary: Option<&Server>) -> Result<Server> {
+    async fn start_server(
+        &self,
+        sandbox: &Sandbox,
+        primary: Option<&Server>,
+        library: Option<&ServerLibrary>,
+    ) -> Result<Server> {
         let (image, mut settings) = (&self.image.0, self.image.0.settings.clone());
         if self.standby.is_some() {
             add_primary_settings(&mut settings);
@@ -193,7 +246,7 @@ impl Files {
                 .get_store_address(&image.address_keys[usize::from(primary.is_some())]),
             settings,
         };
-        Server::start_as(sandbox, spec, primary).await.inspect_err(|error| {
+        Server::start_as(sandbox, spec, primary, library).await.inspect_err(|error| {
             if matches!(error, DatabaseError::Program { .. } | DatabaseError::Sql { .. }) {
                 image.snapshot.mark_suspect();
             }
@@ -208,7 +261,8 @@ impl Files {
             databases: image.databases.clone(),
             address_keys: image.address_keys.clone(),
             settings: image.settings.clone(),
-            change_log: image.change_log.clone(),
+            quota_bytes: image.quota_bytes,
+            change_logs: image.change_logs.clone(),
             data_directory: self.storage.path().join(DATA_DIRECTORY),
             relations: self.overlay.freeze()?,
             storage: Some(self.storage),
@@ -229,8 +283,49 @@ pub struct ShadowDatabase {
     /// Locked while it is measured.
     files: Arc<parking_lot::Mutex<Option<Files>>>,
     databases: Vec<(Option<String>, String)>,
-    change_log: Option<Arc<ChangeLogDescription>>,
+    change_logs: BTreeMap<Option<String>, Arc<ChangeLogDescription>>,
     snapshot: Snapshot,
+}
+
+/// Observes a [`ShadowDatabase`].
+#[derive(Clone)]
+pub struct ServerMonitor {
+    log: ServerLog,
+    connector: Connector,
+    files: Weak<parking_lot::Mutex<Option<Files>>>,
+}
+
+impl ServerMonitor {
+    /// See [`ShadowDatabase::get_size`].
+    pub async fn get_size(&self) -> Result<u64> {
+        let Some(files) = self.files.upgrade() else { return Ok(0) };
+        run_blocking(move || files.lock().as_ref().map_or(Ok(0), Files::get_size)).await
+    }
+
+    /// See [`ShadowDatabase::take_connection_counts`].
+    pub fn take_connection_counts(&self) -> Vec<ConnectionCount> {
+        self.log.take_connection_counts()
+    }
+
+    /// See [`ShadowDatabase::find_storage_failure`].
+    pub fn find_storage_failure(&self) -> Option<String> {
+        self.log.find_storage_failure()
+    }
+
+    /// Fails once the log has reported a full or failed disk, or a crash.
+    pub fn check_log(&self) -> Result<()> {
+        self.log.check_failures()
+    }
+
+    /// Fails unless the server accepts a new connection.
+    pub async fn check_connection(&self) -> Result<()> {
+        self.connector.connect("template1").await.map(drop)
+    }
+
+    /// Waits until the log has been read through every error that a client has received.
+    pub async fn wait_for_log(&self) {
+        self.log.wait_until_read().await;
+    }
 }
 
 impl Drop for ShadowDatabase {
@@ -246,26 +341,38 @@ impl ShadowDatabase {
     /// and waits until that accepts connections. If `sandbox` has a replica address, it also starts
     /// a standby, in directories that have the name of `directory` with an extension.
     pub async fn start(sandbox: &Sandbox, image: &DatabaseImage, directory: &Path) -> Result<Self> {
+        Self::start_with_library(sandbox, image, directory, None).await
+    }
+
+    /// Like [`start`](Self::start). A server with a `library` has no standby.
+    pub async fn start_with_library(
+        sandbox: &Sandbox,
+        image: &DatabaseImage,
+        directory: &Path,
+        library: Option<&ServerLibrary>,
+    ) -> Result<Self> {
         let create_files = async |image: &DatabaseImage, extension: &str| {
             let (image, directory) = (image.clone(), directory.with_added_extension(extension));
             run_blocking(move || Files::create(image, &directory)).await
         };
-        let (mut image, has_standby) =
-            (image.clone(), sandbox.get_store_address(&image.0.address_keys[1]).is_some());
+        let (mut image, has_standby) = (
+            image.clone(),
+            library.is_none() && sandbox.get_store_address(&image.0.address_keys[1]).is_some(),
+        );
         // A standby cannot start from a cluster that last ran with wal_level=minimal.
         if has_standby && image.0.storage.is_none() {
             let files = create_files(&image, "base").await?;
-            files.start_server(sandbox, None).await?.stop().await?;
+            files.start_server(sandbox, None, None).await?.stop().await?;
             image = run_blocking(move || files.freeze()).await?;
         }
         let mut files = create_files(&image, "").await?;
         if has_standby {
             files.standby = Some(Box::new(create_files(&image, "standby").await?));
         }
-        let server = files.start_server(sandbox, None).await?;
+        let server = files.start_server(sandbox, None, library).await?;
         let mut standby = None;
         if let Some(files) = &files.standby {
-            let standby_server = files.start_server(sandbox, Some(&server)).await?;
+            let standby_server = files.start_server(sandbox, Some(&server), None).await?;
             standby = Some(Standby::watch(standby_server, server.connector().clone()));
         }
         Ok(Self {
@@ -273,18 +380,18 @@ impl ShadowDatabase {
             standby,
             files: Arc::new(parking_lot::Mutex::new(Some(files))),
             databases: image.0.databases.clone(),
-            change_log: image.0.change_log.clone(),
+            change_logs: image.0.change_logs.clone(),
             snapshot: image.0.snapshot.clone(),
         })
     }
 
     /// Iterates over the server's databases.
     pub fn list_databases(&self) -> impl Iterator<Item = LogicalDatabase<'_>> {
-        self.databases.iter().enumerate().map(|(index, (name, database_name))| LogicalDatabase {
+        self.databases.iter().map(|(name, database_name)| LogicalDatabase {
             name: name.as_deref(),
             server: &self.server,
             database_name,
-            change_log: self.change_log.as_ref().filter(|_| index == 0),
+            change_log: self.change_logs.get(name),
         })
     }
 
@@ -296,8 +403,21 @@ impl ShadowDatabase {
     /// Returns the disk space of the overlay and the WAL in bytes, for `database.overlay_quota`. It
     /// walks a directory, so call it every few seconds at most.
     pub async fn get_size(&self) -> Result<u64> {
-        let files = self.files.clone();
-        run_blocking(move || files.lock().as_ref().map_or(Ok(0), Files::get_size)).await
+        self.get_monitor().get_size().await
+    }
+
+    /// Returns a handle that observes the server from other tasks.
+    pub fn get_monitor(&self) -> ServerMonitor {
+        ServerMonitor {
+            connector: self.server.connector().clone(),
+            log: self.server.log().clone(),
+            files: Arc::downgrade(&self.files),
+        }
+    }
+
+    /// The server's process tree.
+    pub fn process(&self) -> &Process {
+        self.server.process()
     }
 
     /// Returns the service's connections since the last call.

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use shadowtee_capture::{
-    Capture, CaptureKind, Exchange, Outcome, RecordHeader, Request, SessionId,
+    Capture, CaptureKind, Exchange, Outcome, RecordHeader, Request, SessionId, Timestamp,
 };
 use shadowtee_config::CompareConfig;
 use shadowtee_verdict::{
@@ -14,6 +14,7 @@ use shadowtee_verdict::{
 
 use crate::identifier::{AliasStatistics, Rewriter, SessionState, echo_generated_values};
 use crate::input::{Sides, TextMasker};
+use crate::profile::SharedProfile;
 use crate::scope::{Notes, Settings};
 
 const MAX_EXAMPLE_GROUP_COUNT: usize = 4096;
@@ -33,8 +34,8 @@ pub struct RunTraits {
 pub struct Comparator {
     pub(crate) settings: Settings,
     aliases: AliasStatistics,
-    /// How often evidence was built for each group. `None` if every request gets evidence.
-    example_counts: Option<RefCell<HashMap<GroupKey, usize>>>,
+    /// The timestamps of each group's earliest requests, in order. `None` if every request gets evidence.
+    example_times: Option<RefCell<HashMap<GroupKey, Vec<Timestamp>>>>,
 }
 
 impl Comparator {
@@ -51,27 +52,35 @@ impl Comparator {
         Self {
             settings,
             aliases: AliasStatistics::default(),
-            example_counts: Some(RefCell::default()),
+            example_times: Some(RefCell::default()),
         }
     }
 
-    /// Makes it a difference if `verify_token` accepts the control's JSON Web Token and not the candidate's.
-    pub fn with_token_verifier(
+    /// Makes it a difference if a known secret verifies the control's JSON Web Token or password hash, and
+    /// not the candidate's. `find_secret` returns the index of the secret that verifies its argument.
+    pub fn with_secret_finder(
         mut self,
-        verify_token: impl Fn(&str) -> bool + Send + 'static,
+        find_secret: impl Fn(&str) -> Option<usize> + Send + 'static,
     ) -> Self {
-        self.settings.verify_token = Box::new(verify_token);
+        self.settings.find_secret = Box::new(find_secret);
+        self
+    }
+
+    /// Makes the comparator use and extend `profile`. Its other users must compare the same versions under the
+    /// same rules.
+    pub fn with_profile(mut self, profile: SharedProfile) -> Self {
+        self.settings.profile = profile;
         self
     }
 
     /// Makes the comparator build evidence for every request.
     pub fn with_full_evidence(self) -> Self {
-        Self { example_counts: None, ..self }
+        Self { example_times: None, ..self }
     }
 
     /// A number that increases whenever a field is found to be noise, or its format grows.
     pub fn profile_version(&self) -> u64 {
-        self.settings.profile.borrow().version()
+        self.settings.profile.read().version()
     }
 
     /// Returns the request of `capture` with each side's own identifiers. `Content-Length` is not
@@ -109,17 +118,26 @@ impl Comparator {
         outcome
     }
 
-    pub(crate) fn needs_evidence(&self, route: &str, differences: &[Difference]) -> bool {
-        let Some(example_counts) = &self.example_counts else {
+    /// Whether the request at `timestamp` is among the earliest so far with one of its `differences`. Requests are
+    /// compared out of order.
+    pub(crate) fn needs_evidence(
+        &self,
+        route: &str,
+        timestamp: Timestamp,
+        differences: &[Difference],
+    ) -> bool {
+        let Some(example_times) = &self.example_times else {
             return true;
         };
-        let (mut example_counts, mut is_needed) = (example_counts.borrow_mut(), false);
+        let (mut example_times, mut is_needed) = (example_times.borrow_mut(), false);
         for difference in differences {
             let key = GroupKey::new(route, difference);
-            if example_counts.len() < MAX_EXAMPLE_GROUP_COUNT || example_counts.contains_key(&key) {
-                let example_count = example_counts.entry(key).or_default();
-                is_needed |= *example_count < MAX_EXAMPLE_COUNT;
-                *example_count += 1;
+            if example_times.len() < MAX_EXAMPLE_GROUP_COUNT || example_times.contains_key(&key) {
+                let times = example_times.entry(key).or_default();
+                let index = times.partition_point(|&time| time <= timestamp);
+                is_needed |= index < MAX_EXAMPLE_COUNT;
+                times.insert(index, timestamp);
+                times.truncate(MAX_EXAMPLE_COUNT);
             }
         }
         is_needed

@@ -6,7 +6,9 @@ use crate::deviation::Deviation;
 use crate::profile::{Profile, Variation};
 use crate::round::RoundResult;
 
-/// A mismatch is shown at least this often. The concurrent replay can be one of those times.
+/// After this many rounds, the verdict is final.
+pub(crate) const MAX_ROUND_COUNT: usize = 64;
+/// A mismatch is shown at least this often. One round suffices for a known one that the control never has.
 const MIN_MISMATCH_ROUND_COUNT: usize = 2;
 /// The first mismatch in a field is shown in this many. A choice between two paths that each request
 /// makes passes that by chance once in 65,000 times.
@@ -23,16 +25,21 @@ const UNSTABLE_MISMATCH_ROUND_COUNT: usize = 20;
 const MEASUREMENT_PROCESS_COUNT: usize = 5;
 /// A candidate that differs in another way each time is given up after this many rounds.
 const MAX_INCONSISTENT_ROUND_COUNT: usize = 8;
+/// A control that varies among few values in a field gets this many rounds to reproduce production.
+const MAX_CHANCE_ROUND_COUNT: usize = 12;
 /// The rounds before any restart. The last two have equal inputs.
 const WARM_ROUND_COUNT: usize = 3;
-/// A difference that only some rounds show is no chance if the warm rounds or this many others show it.
-const RECURRING_ROUND_COUNT: usize = 8;
 
 /// What the next round must provide.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Repetition {
     /// Both services start again, so that they remember nothing.
     pub needs_new_processes: bool,
+    /// It belongs to a measurement that ends with new processes, and whose result is kept in the profile. So other
+    /// requests of the route may get their verdict by waiting for it.
+    pub is_measurement: bool,
+    /// That measurement confirms a difference of the candidate which every round with production's result has.
+    pub is_confirmation: bool,
     /// Effects are awaited for all of `call_window`.
     pub needs_full_wait: bool,
     /// The clock does not stand still.
@@ -44,16 +51,12 @@ pub struct Repetition {
 pub(crate) struct Conditions<'a> {
     pub(crate) profile: &'a Profile,
     pub(crate) route: &'a str,
-    pub(crate) has_control: bool,
     /// Whether a deviation that persists is the candidate's fault.
     pub(crate) can_blame: bool,
     /// Whether to spend restarts on a control that does not reproduce production.
     pub(crate) is_measuring: bool,
-    pub(crate) max_round_count: usize,
-    /// The fields in which the concurrent replay has shown a difference of the candidate alone.
+    /// The fields in which the first round has shown a difference of the candidate alone.
     pub(crate) shown_fields: &'a [String],
-    /// As in [`crate::RoundLimits`].
-    pub(crate) were_sides_equal: bool,
     /// A round in which the candidate did what the control did in another.
     pub(crate) match_across_rounds: Option<usize>,
     pub(crate) is_accepted: &'a dyn Fn(&Deviation) -> bool,
@@ -119,12 +122,19 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
         };
     }
     let last_index = results.len() - 1;
-    let repeat = |needs_new_processes: bool, needs_full_wait| {
-        if results.len() >= conditions.max_round_count {
+    let repeat_after = |warm_round_count: usize, is_measurement: bool, needs_full_wait| {
+        if results.len() >= MAX_ROUND_COUNT {
             return Decision::Inconsistent(last_index);
         }
-        let needs_new_processes = needs_new_processes && results.len() >= WARM_ROUND_COUNT;
-        Decision::Repeat(Repetition { needs_new_processes, needs_full_wait, ..Default::default() })
+        Decision::Repeat(Repetition {
+            needs_new_processes: is_measurement && results.len() >= warm_round_count,
+            is_measurement,
+            needs_full_wait,
+            ..Default::default()
+        })
+    };
+    let repeat = |is_measurement, needs_full_wait| {
+        repeat_after(WARM_ROUND_COUNT, is_measurement, needs_full_wait)
     };
     if results.iter().all(|result| result.input_id == results[0].input_id)
         && results.iter().any(|result| result.may_be_coincidence(profile, route))
@@ -146,19 +156,27 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
             && regressions.iter().all(|found| profile.is_regression(route, &found.field));
         // Each of these rounds lasts for `request_timeout`, and ends with a restart.
         let is_timeout =
-            regressions.iter().any(|found| found.actual.as_deref() == Some("\"timeout\""));
+            regressions.iter().any(|found| found.get_actual_status() == Some("\"timeout\""));
         // A restart hides a value that each process of the candidate draws only once.
         let is_reused = regressions.iter().all(|found| is_reused_in_all(found, rounds()));
         let is_shown = |found: &&Deviation| {
             conditions.shown_fields.contains(&found.field)
                 && profile.get_variation(route, &found.field).is_none()
-                && !is_unstable(found)
+                && !profile.does_control_vary(route, &found.field)
         };
         let mut captured =
             regressions.iter().filter(|found| found.channel.is_captured()).peekable();
         let is_shown = !is_timeout && captured.peek().is_some() && captured.all(is_shown);
-        let min_round_count = match regressions.iter().all(|found| is_unstable(found)) {
+        // The control has varied there, although not yet on new processes. That may be chance as well as memory.
+        let is_unmeasured = regressions.iter().all(|found| {
+            profile.does_control_vary(route, &found.field)
+                && profile.get_variation(route, &found.field).is_none()
+        });
+        let is_path_random = regressions.iter().all(|found| is_unstable(found));
+        let min_round_count = match is_path_random {
             true => UNSTABLE_MISMATCH_ROUND_COUNT,
+            false if is_unmeasured && !is_timeout && is_known => FIRST_MISMATCH_ROUND_COUNT,
+            false if is_unmeasured && !is_timeout => UNSTABLE_MISMATCH_ROUND_COUNT,
             false if is_known && is_shown => MIN_MISMATCH_ROUND_COUNT - 1,
             false if is_known || is_timeout => MIN_MISMATCH_ROUND_COUNT,
             false => FIRST_MISMATCH_ROUND_COUNT,
@@ -187,16 +205,25 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
         {
             return Decision::Repeat(Repetition {
                 needs_running_clock: true,
+                is_measurement: true,
                 ..Default::default()
             });
         }
         if indexes.len() < min_round_count || needs_new_processes || needs_full_wait {
             // The rounds that need no restart come first, since they are far cheaper.
-            let is_restart_due = results.len() + min_process_count >= min_round_count;
-            return repeat(
-                needs_new_processes && is_restart_due,
+            let warm_round_count = match is_path_random {
+                true => min_round_count - min_process_count,
+                false => WARM_ROUND_COUNT,
+            };
+            let mut decision = repeat_after(
+                warm_round_count,
+                needs_new_processes,
                 needs_full_wait && indexes.len() > 1,
             );
+            if let Decision::Repeat(repetition) = &mut decision {
+                repetition.is_confirmation = needs_new_processes && is_ever_reproduced;
+            }
+            return decision;
         }
         let fields = regressions.iter().map(|found| (found.channel, found.field.clone()));
         return Decision::Mismatch(index, fields.collect());
@@ -225,6 +252,17 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
             && !results.iter().any(|result| result.has_full_wait);
         return repeat(true, is_wait_due);
     }
+    // Whatever has made the control vary there may also give production's value.
+    let is_chance = |found: &Deviation| {
+        (found.channel == Channel::Calls || !found.is_structural())
+            && profile.may_be_choice(route, &found.field)
+    };
+    if results.len() < MAX_CHANCE_ROUND_COUNT
+        && !last.reference.is_empty()
+        && last.reference.iter().all(is_chance)
+    {
+        return repeat(false, false);
+    }
     // A value outside its field's format may only extend that format.
     let is_noisy = |found: &Deviation| profile.get_variation(route, &found.field).is_some();
     if results.len() < WARM_ROUND_COUNT && last.reference.iter().any(is_noisy) {
@@ -240,7 +278,6 @@ pub(crate) fn list_unexplained<'a>(
 ) -> impl Iterator<Item = &'a Deviation> {
     let is_usable = conditions.can_blame
         && result.is_reproduced()
-        && !result.follows_requests
         && !has_other_path(&result.candidate, conditions);
     result.candidate.iter().filter(move |found| {
         is_usable
@@ -262,10 +299,6 @@ fn decide_after_clean_round(
         };
         results.iter().filter(has_deviation).count()
     };
-    let is_recurring = |found: &Deviation| {
-        count_rounds(&results[..WARM_ROUND_COUNT.min(results.len())], found) == WARM_ROUND_COUNT
-            || count_rounds(results, found) >= RECURRING_ROUND_COUNT
-    };
     let unexplained = results.iter().enumerate().flat_map(|(index, result)| {
         list_unexplained(result, conditions).map(move |found| (index, found))
     });
@@ -277,10 +310,9 @@ fn decide_after_clean_round(
     if results[clean_index].has_running_clock {
         return Decision::Unexplained(first_index, InconclusiveReason::Clock);
     }
-    // Undoing rows leaves a correct cache out of date, which explains what only the rounds show.
-    let was_seen = |(_, found): &(usize, &Deviation)| match found.channel {
-        Channel::Response => conditions.shown_fields.contains(&found.field),
-        _ => !conditions.were_sides_equal,
+    // Resetting rows leaves a correct cache out of date, which explains a response that only later rounds show.
+    let was_seen = |(_, found): &(usize, &Deviation)| {
+        found.channel != Channel::Response || conditions.shown_fields.contains(&found.field)
     };
     let was_seen = unexplained.iter().any(was_seen);
     let fresh_index =
@@ -294,16 +326,11 @@ fn decide_after_clean_round(
             && (unexplained.iter()).all(|(_, found)| {
                 conditions.profile.is_intermittent(conditions.route, &found.field)
             });
-    if !is_measured && results.len() < conditions.max_round_count {
+    if !is_measured && results.len() < MAX_ROUND_COUNT {
         let needs_new_processes = results.len() >= WARM_ROUND_COUNT;
         return Decision::Repeat(Repetition { needs_new_processes, ..Default::default() });
     }
-    // A race and an outdated cache together give a correct candidate such a response. The concurrency
-    // test tells those apart, and has no counterpart for effects.
-    match unexplained.iter().find(|(_, it)| it.channel != Channel::Response && is_recurring(it)) {
-        Some(&(index, _)) => Decision::Unexplained(index, InconclusiveReason::NotReproduced),
-        None => Decision::Unexplained(first_index, InconclusiveReason::Nondeterministic),
-    }
+    Decision::Unexplained(first_index, InconclusiveReason::NotReproduced)
 }
 
 /// Whether the candidate reuses a value at `deviation`, while the control has another in each of `rounds`.
@@ -320,7 +347,7 @@ fn is_reused_in_all<'a>(
 }
 
 fn is_server_error(deviation: &Deviation) -> bool {
-    deviation.field == "status" && deviation.actual.as_ref().is_some_and(|it| it.starts_with('5'))
+    deviation.get_actual_status().is_some_and(|it| it.starts_with('5'))
 }
 
 /// Whether `deviation` may only mean that an effect had not happened yet.
@@ -345,17 +372,13 @@ fn find_regressions<'a>(
     conditions: Conditions,
 ) -> (Vec<usize>, Vec<&'a Deviation>) {
     let is_ever_reproduced = results.iter().any(RoundResult::is_reproduced);
-    let is_usable = |&index: &usize| match (conditions.has_control, is_ever_reproduced) {
+    let is_usable = |&index: &usize| match is_ever_reproduced {
         _ if !conditions.can_blame => false,
-        (false, _) => true,
-        (true, true) => results[index].is_reproduced(),
-        (true, false) => results[index].is_control_usable,
+        true => results[index].is_reproduced(),
+        false => results[index].is_control_usable,
     };
     let mut indexes: Vec<_> = (0..results.len()).filter(is_usable).collect();
-    let get_deviations = |&index: &usize| match conditions.has_control {
-        true => &results[index].candidate,
-        false => &results[index].reference,
-    };
+    let get_deviations = |&index: &usize| &results[index].candidate;
     // Where the path is a random choice, values are comparable only if both sides took the same.
     let has_same_path = |index: &usize| !has_other_path(get_deviations(index), conditions);
     if indexes.iter().any(has_same_path) {
@@ -364,8 +387,6 @@ fn find_regressions<'a>(
     let is_persistent = |deviation: &&Deviation| {
         indexes.iter().all(|index| get_deviations(index).iter().any(|other| other.is_at(deviation)))
             && !conditions.profile.is_uncheckable(conditions.route, deviation)
-            && !deviation.is_masked_time()
-            && !deviation.is_cleared_boolean
     };
     let regressions =
         indexes.last().into_iter().flat_map(get_deviations).filter(is_persistent).collect();

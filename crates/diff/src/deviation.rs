@@ -1,14 +1,18 @@
 //! A place where one execution differs from another, before anything is concluded from it.
 
-use std::fmt::Write;
-
 use shadowtee_verdict::{Channel, DifferenceKind};
+use xxhash_rust::xxh3::xxh3_64;
 
+use crate::differences::scrub_and_truncate;
 use crate::identifier::FieldName;
+use crate::scope::Scope;
 use crate::value::Value;
+use crate::walk::MOVED_KEY_LABEL;
 
-/// A value is kept up to this length, which covers what a verdict shows and scrubs.
-const MAX_VALUE_BYTES: usize = 2560;
+/// A verdict shows this much of a value.
+const MAX_SHOWN_BYTES: usize = 240;
+/// This much of a value is kept, which covers what a verdict shows and scrubs.
+const MAX_PREFIX_BYTES: usize = 2560;
 
 /// A term of a number or a string that neither masking nor a known identifier explains.
 #[derive(Clone, Debug)]
@@ -20,8 +24,8 @@ pub(crate) struct ChangedTerm {
     pub(crate) is_whole: bool,
     /// The bytes before and after it in the reference.
     pub(crate) margins: [usize; 2],
-    /// Whether it is a time that can be compared only with a token, in a run without a control.
-    pub(crate) is_masked_time: bool,
+    /// Whether it is a part of a JSON Web Token, whose claims are fields of their own.
+    pub(crate) is_in_jwt: bool,
     /// Whether either value is an identifier that is known with another counterpart.
     pub(crate) has_other_counterpart: bool,
 }
@@ -31,15 +35,10 @@ pub(crate) struct Deviation {
     pub(crate) channel: Channel,
     pub(crate) field: String,
     pub(crate) kind: DifferenceKind,
-    /// The values as JSON. They are not scrubbed.
-    pub(crate) reference: Option<String>,
-    pub(crate) actual: Option<String>,
+    pub(crate) reference: Option<ValueSummary>,
+    pub(crate) actual: Option<ValueSummary>,
     /// Empty unless a number or a string has changed.
     pub(crate) terms: Vec<ChangedTerm>,
-    /// Whether masking may have cleared production's boolean, in a run without a control.
-    pub(crate) is_cleared_boolean: bool,
-    /// Whether it may be a correct digest of masked data, in a run without a control.
-    pub(crate) is_unverified_digest: bool,
 }
 
 impl Deviation {
@@ -56,33 +55,32 @@ impl Deviation {
         self.terms.is_empty() && self.kind != DifferenceKind::Reordered
     }
 
-    /// Whether a correct candidate has it too, if it computes with a tokenized time.
-    pub(crate) fn is_masked_time(&self) -> bool {
-        !self.terms.is_empty() && self.terms.iter().all(|term| term.is_masked_time)
-    }
-
-    pub(crate) fn estimate_size(&self) -> usize {
-        let values = self.reference.iter().chain(&self.actual).chain([&self.field]);
-        let terms = self.terms.iter().map(|term| term.reference.len() + term.actual.len());
-        size_of::<Self>()
-            + values.map(String::len).sum::<usize>()
-            + terms.map(|length| size_of::<ChangedTerm>() + length).sum::<usize>()
+    /// The actual status or failure as JSON, if that is what deviates.
+    pub(crate) fn get_actual_status(&self) -> Option<&str> {
+        self.actual.as_ref().filter(|_| self.field == "status").map(|status| &*status.prefix)
     }
 }
 
-/// A writer that fails once it is full, which ends the formatting of a large value.
-struct LimitedWriter(String);
-
-impl Write for LimitedWriter {
-    fn write_str(&mut self, text: &str) -> std::fmt::Result {
-        self.0.push_str(&text[..text.floor_char_boundary(MAX_VALUE_BYTES)]);
-        if self.0.len() >= MAX_VALUE_BYTES { Err(std::fmt::Error) } else { Ok(()) }
-    }
+/// A value in bounded memory. Comparisons use a hash of all of it, and its prefix is only displayed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct ValueSummary {
+    pub(crate) hash: u64,
+    /// Whether it is the result of `describe_moved_key`.
+    pub(crate) is_moved_key: bool,
+    /// The start of the value as JSON. It is not scrubbed.
+    prefix: String,
 }
 
-pub(crate) fn render_value(value: &Value) -> String {
-    let mut writer = LimitedWriter(String::new());
-    // An error means only that the value is longer than what is kept.
-    let _ = write!(writer, "{value}");
-    writer.0
+impl ValueSummary {
+    pub(crate) fn new(value: &Value) -> Self {
+        let json = value.to_string();
+        let prefix = json[..json.floor_char_boundary(MAX_PREFIX_BYTES)].into();
+        let is_moved_key = matches!(value, Value::Object(members) if members.first().is_some_and(|it| it.0 == MOVED_KEY_LABEL));
+        Self { hash: xxh3_64(json.as_bytes()), is_moved_key, prefix }
+    }
+
+    /// Returns the scrubbed text that a verdict shows.
+    pub(crate) fn render_text(&self, scope: &Scope) -> String {
+        scrub_and_truncate(scope.masker(), &scope.masked_texts, &self.prefix, MAX_SHOWN_BYTES)
+    }
 }

@@ -1,10 +1,11 @@
 //! Turns deviations into the scrubbed, bounded differences of a verdict.
 
 use shadowtee_config::RuleAction;
-use shadowtee_verdict::{Difference, DifferenceKind, Disposition, OVERFLOW_KEY, Side, Suspect};
+use shadowtee_verdict::{Difference, DifferenceKind, Disposition, OVERFLOW_KEY, Suspect};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cause::Signature;
-use crate::deviation::Deviation;
+use crate::deviation::{Deviation, ValueSummary};
 use crate::input::TextMasker;
 use crate::pair::has_production_value;
 use crate::scope::{MAX_FIELD_BYTES, Scope};
@@ -12,7 +13,6 @@ use crate::scope::{MAX_FIELD_BYTES, Scope};
 /// The limit for each channel and disposition, so that other differences cannot displace a
 /// regression. One more difference stands for the rest, so that no later rule accepts them unseen.
 const MAX_DIFFERENCE_COUNT: usize = 24;
-const MAX_VALUE_BYTES: usize = 240;
 /// Text is cut this far past its limit before it is scrubbed, so that a sensitive value that
 /// crosses the limit is still detected.
 const SCRUB_MARGIN_BYTES: usize = 2048;
@@ -43,8 +43,6 @@ pub(crate) fn scrub_and_truncate(
 /// The deviations among the three executions of a request.
 #[derive(Clone, Copy)]
 pub(crate) struct ThreeWay<'a> {
-    /// The side that `reference` compares with production: the control, if the run has one.
-    pub(crate) reference_side: Side,
     pub(crate) reference: &'a [Deviation],
     /// Between the control and the candidate.
     pub(crate) candidate: &'a [Deviation],
@@ -89,10 +87,7 @@ impl Scope<'_> {
         }
         for deviation in sides.reference {
             let Deviation { reference, actual, .. } = deviation;
-            if sides.reference_side == Side::Candidate {
-                let values = [reference, &None, actual];
-                self.add_difference(&mut findings, deviation, get_disposition(deviation), values);
-            } else if find_at(sides.candidate, deviation).is_none() {
+            if find_at(sides.candidate, deviation).is_none() {
                 let disposition = Disposition::Unattributed(suspect);
                 self.add_difference(
                     &mut findings,
@@ -111,19 +106,24 @@ impl Scope<'_> {
         findings: &mut Vec<Finding>,
         deviation: &Deviation,
         disposition: Disposition,
-        values: [&Option<String>; 3],
+        values: [&Option<ValueSummary>; 3],
     ) {
         let Deviation { channel, kind, ref field, .. } = *deviation;
         let differences = findings.iter().map(|finding| &finding.difference);
         let peers = differences
             .filter(|known| known.channel == channel && known.disposition == disposition);
         // Only a field that the candidate invented can contain something that was never masked.
-        let field = match kind {
+        let mut shown_field = match kind {
             DifferenceKind::Extra | DifferenceKind::Refused => {
                 scrub_and_truncate(self.masker(), &[], field, MAX_FIELD_BYTES)
             }
             _ => field[..field.floor_char_boundary(MAX_FIELD_BYTES)].into(),
         };
+        // Differences are grouped and accepted by field, so two long ones must stay distinct.
+        if field.len() > MAX_FIELD_BYTES {
+            shown_field += &format!("#{:08x}", xxh3_64(field.as_bytes()) as u32);
+        }
+        let field = shown_field;
         if peers.clone().any(|known| known.kind == kind && known.field == field) {
             return;
         }
@@ -132,11 +132,8 @@ impl Scope<'_> {
             MAX_DIFFERENCE_COUNT => OVERFLOW_KEY.into(),
             _ => return,
         };
-        let [production, control, candidate] = values.map(|value| {
-            value.as_ref().map(|text| {
-                scrub_and_truncate(self.masker(), &self.masked_texts, text, MAX_VALUE_BYTES)
-            })
-        });
+        let [production, control, candidate] =
+            values.map(|value| value.as_ref().map(|value| value.render_text(self)));
         let terms = deviation.terms.first().map(|term| (&*term.reference, &*term.actual));
         findings.push(Finding {
             difference: Difference {

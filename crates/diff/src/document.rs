@@ -1,7 +1,7 @@
 //! Compares bodies that are not part of a run.
 
 use shadowtee_config::CompareConfig;
-use shadowtee_verdict::{Channel, Difference, Side, Suspect};
+use shadowtee_verdict::{Channel, Difference, Suspect};
 
 use crate::body::{DecodeError, Format, decode};
 use crate::deviation::Deviation;
@@ -70,12 +70,8 @@ pub fn compare_documents(
                 })
             })
     });
-    let sides = ThreeWay {
-        reference_side: Side::Control,
-        reference: &reference,
-        candidate: &between_sides,
-        production: &from_production,
-    };
+    let sides =
+        ThreeWay { reference: &reference, candidate: &between_sides, production: &from_production };
     let findings = scope.list_differences(sides, |found| !is_at(&reference, found), Suspect::State);
     findings.into_iter().map(|finding| finding.difference).collect()
 }

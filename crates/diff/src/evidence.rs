@@ -5,9 +5,9 @@ use shadowtee_grpc::get_status_name;
 use shadowtee_verdict::{CallView, Evidence, MessageView, SideView};
 
 use crate::channel::{build_write_members, format_table_name};
-use crate::deviation::render_value;
 use crate::differences::scrub_and_truncate;
-use crate::input::{Effect, Observation, Production};
+use crate::input::{Effect, Observation};
+use crate::round::Round;
 use crate::scope::Scope;
 use crate::value::Value;
 use crate::write::StoreWrite;
@@ -20,12 +20,7 @@ const MAX_ITEM_COUNT: usize = 16;
 pub(crate) struct EvidenceBuilder<'a>(pub(crate) &'a Scope<'a>);
 
 impl EvidenceBuilder<'_> {
-    pub(crate) fn build(
-        &self,
-        production: &Production,
-        candidate: &Observation,
-        control: Option<&Observation>,
-    ) -> Evidence {
+    pub(crate) fn build(&self, Round { production, candidate, control, .. }: &Round) -> Evidence {
         let exchange = &production.capture.exchange;
         let request = &exchange.request;
         let start_line = format!("{} {}", request.method, request.target);
@@ -37,7 +32,7 @@ impl EvidenceBuilder<'_> {
                 calls: calls.map(|call| self.render_call(&call.exchange.request)).collect(),
                 rows: Vec::new(),
             },
-            control: control.map(|side| self.render_side(side)),
+            control: Some(self.render_side(control)),
             candidate: self.render_side(candidate),
         }
     }
@@ -105,7 +100,7 @@ impl EvidenceBuilder<'_> {
         let prefix = CallView::WRITE_PREFIX;
         CallView {
             start_line: self.render_line(&format!("{prefix}{source} {operation} {target}")),
-            body: self.render_line(&render_value(&Value::Object(build_write_members(write)))),
+            body: self.render_line(&Value::Object(build_write_members(write)).to_string()),
         }
     }
 

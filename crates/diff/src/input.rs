@@ -10,6 +10,10 @@ use shadowtee_verdict::Measurement;
 use crate::channel::Calls;
 use crate::write::StoreWrite;
 
+/// A call that production completed in less time is answered at once, because each delay costs a step of
+/// virtual time.
+pub const MIN_REPLAYED_LATENCY: Duration = Duration::from_millis(10);
+
 /// The masking functions that the comparison needs. Only the implementation has the key.
 pub trait TextMasker: Send + Sync {
     /// Tokenizes `text` as a policy's action `tokenize` would.
@@ -130,21 +134,23 @@ impl Production {
         texts
     }
 
+    /// Returns how long a side waits for all of the calls, rounded up.
+    pub(crate) fn count_waiting_seconds(&self) -> u64 {
+        let durations = self.calls.iter().map(|call| {
+            let body_interval =
+                call.exchange.outcome.response().and_then(Response::get_body_interval);
+            body_interval.map_or(call.latency, |interval| interval.end)
+        });
+        let total: Duration = durations.filter(|&it| it >= MIN_REPLAYED_LATENCY).sum();
+        total.as_secs_f64().ceil() as u64
+    }
+
     pub(crate) fn get_calls(&self) -> Calls<'_> {
         Calls { recordings: &self.calls, effects: None }
     }
 
     pub(crate) fn get_calls_of<'a>(&'a self, effects: &'a [Effect]) -> Calls<'a> {
         Calls { recordings: &self.calls, effects: Some(effects) }
-    }
-
-    /// Frees the headers and bodies of the request and the response.
-    pub(crate) fn release_messages(&mut self) {
-        let exchange = &mut self.capture.exchange;
-        exchange.request = Request::default();
-        if let Some(response) = exchange.outcome.received_response_mut() {
-            *response = Response { status: response.status, ..Response::default() };
-        }
     }
 
     /// Whether `text` occurs in the request or in a recorded answer, so that a side that returns it

@@ -5,9 +5,7 @@
 //! and yields the deviations that masking, known identifiers and rules do not explain. The `profile`
 //! then removes those in fields where the control has been measured to vary.
 //!
-//! - A request that ran among others gets a [`Screening`], which can only show a match.
-//! - A request that runs alone gets a [`Reexecution`], which asks for [`Round`]s until `decision`
-//!   has a verdict.
+//! Each request gets a [`Reexecution`], which asks for [`Round`]s until `decision` has a verdict.
 
 mod body;
 mod cause;
@@ -22,25 +20,27 @@ mod evidence;
 mod false_fields;
 mod identifier;
 mod input;
-mod masked_time;
+mod map_entries;
 mod pair;
 mod pairing;
 mod profile;
+mod race;
 mod reexecution;
+mod regressions;
 mod round;
 mod rules;
 mod scope;
-mod screening;
 mod selector;
 mod text;
 mod timestamp;
+mod unowned;
 mod value;
 mod walk;
 mod write;
 
 pub use body::{DecodeError, Format};
 pub use channel::{
-    CALL_ENCODING, RowPatch, RowPatches, UNACCEPTED_ENCODING, format_table_name,
+    CALL_ENCODING, INVALID_SIGNATURE, RowDifference, UNACCEPTED_ENCODING, format_table_name,
     get_idempotency_key,
 };
 pub use comparator::{Comparator, RunTraits};
@@ -48,15 +48,16 @@ pub use decision::Repetition;
 pub use document::{Document, compare_documents};
 pub use identifier::{KeyMap, SessionState, echo_generated_values, is_quantity_name, split_name};
 pub use input::{
-    CallAnswer, Effect, NoMasking, Observation, ObservedCall, Production, Sides, TextMasker,
-    format_route, is_safe_method,
+    CallAnswer, Effect, MIN_REPLAYED_LATENCY, NoMasking, Observation, ObservedCall, Production,
+    Sides, TextMasker, format_route, is_safe_method,
 };
 pub use pair::decode_jwt_claims;
-pub use reexecution::{Caveat, Measuring, Reexecution, RoundLimits};
+pub use profile::SharedProfile;
+pub use race::{ExcusedFields, RaceAnalysis, Trial};
+pub use reexecution::{Caveat, Measuring, Reexecution};
 pub use round::{
     OTHER_PATH_DISTANCE, OTHER_STATUS_DISTANCE, Round, RowAgreement, SessionIdentifiers,
 };
 pub use rules::{escape_pattern, matches_pattern, rule_applies};
-pub use screening::{EffectPairing, Screening};
 pub use timestamp::to_unix_seconds;
 pub use write::{StoreWrite, WriteValue};

@@ -33,11 +33,10 @@ use crate::walk::{Delta, Operand, Walker};
 
 /// A shorter wrong term too often has production's as its token.
 const MIN_LABELED_LENGTH: usize = 3;
-/// The current date of any time zone starts within this many seconds of the current time.
-const MAX_CURRENT_DATE_SECONDS: u64 = 36 * 3600;
 /// Follows the field of a JSON Web Token in the fields of its claims.
 const CLAIMS_SUFFIX: &str = ".(claims)";
-/// Follows [`CLAIMS_SUFFIX`] in the field that says whether the sandbox's secret signed the claims.
+/// Follows [`CLAIMS_SUFFIX`], or the field of a password hash, in the field that says whether the control's
+/// secret verifies the value.
 const VERIFIED_SUFFIX: &str = ".(verified)";
 const ETAG_FIELD: &str = "headers.etag";
 /// A shorter cookie is a setting, not a credential.
@@ -61,11 +60,12 @@ pub(crate) enum Relation<'a> {
 
 /// Where two sides' times may differ by `clock_tolerance`.
 #[derive(Clone, Copy)]
-pub(crate) enum TimeTolerance<'a> {
+pub(crate) enum TimeTolerance {
     /// Both saw the same instant.
     Nowhere,
-    /// In rows and store writes, and in these fields.
-    Fields(&'a [(Channel, String)]),
+    /// Everywhere, by at most this many seconds. The sides have waited that long for their calls, and either
+    /// may have read the clock before a call or after it.
+    Within(u64),
     Everywhere,
 }
 
@@ -85,10 +85,6 @@ pub(crate) struct Findings {
     pub(crate) new_keys: Vec<(String, String)>,
     /// Whether a value was accepted that only another execution can show to be wrong.
     pub(crate) needs_second_draw: bool,
-    /// Whether two different times were taken as equal.
-    pub(crate) has_tolerated_time: bool,
-    /// Whether the actual execution gave a column that only it has a value other than the default.
-    pub(crate) has_added_value: bool,
     /// Both values of each cookie, and of each long value that a rule declares generated.
     pub(crate) credentials: Vec<(String, String)>,
 }
@@ -99,11 +95,9 @@ pub(crate) struct Pair<'a> {
     pub(crate) session: &'a SessionState,
     /// The keys that earlier requests generated.
     pub(crate) known_keys: Option<&'a KeyMap>,
-    pub(crate) time_tolerance: TimeTolerance<'a>,
+    pub(crate) time_tolerance: TimeTolerance,
     /// Whether the request ran alone.
     pub(crate) is_alone: bool,
-    /// Whether no control takes part in the run.
-    pub(crate) lacks_control: bool,
     /// Whether the bodies of the two responses have the same bytes.
     pub(crate) has_equal_body: bool,
     pub(crate) has_html_body: bool,
@@ -127,7 +121,6 @@ impl<'a> Pair<'a> {
             known_keys: None,
             time_tolerance: TimeTolerance::Nowhere,
             is_alone: false,
-            lacks_control: false,
             has_equal_body: false,
             has_html_body: false,
             scrubbed_page: OnceCell::new(),
@@ -212,7 +205,7 @@ impl<'a> Pair<'a> {
                 .is_none()
             {
                 let deviation = delta.to_deviation(channel, Vec::new());
-                self.findings.noise.push(Noise { deviation, inversions });
+                self.findings.noise.push(Noise { inversions, ..deviation.into() });
             }
         }
         // A page has a delta for each literal in a tokenized field, and most of them repeat.
@@ -234,9 +227,9 @@ impl<'a> Pair<'a> {
             return false;
         }
         // Production's value is unknown, so only the control's is a reference for the candidate.
-        let is_cleared_boolean = matches!(self.relation, Relation::Production(production, _)
-            if is_cleared_boolean(self.scope.masker(), production, channel, delta));
-        if is_cleared_boolean && !self.lacks_control {
+        if matches!(self.relation, Relation::Production(production, _)
+            if is_cleared_boolean(self.scope.masker(), production, channel, delta))
+        {
             self.add_generated_field(channel, &delta.field);
             return false;
         }
@@ -256,7 +249,6 @@ impl<'a> Pair<'a> {
                 self.list_changed_terms(channel, &delta.field, reference, actual);
             if has_generated_term {
                 let is_redacted = self.scope.masker().is_redacted(reference);
-                self.findings.has_tolerated_time |= !is_redacted;
                 self.findings
                     .generated_terms
                     .extend(is_redacted.then(|| xxh3_64(actual.as_bytes())));
@@ -297,18 +289,19 @@ impl<'a> Pair<'a> {
             self.add_generated_field(channel, &delta.field);
             return false;
         }
-        let length = delta.as_texts().map_or(0, |(reference, _)| reference.len());
+        let (reference, _) = delta.as_texts().unwrap_or_default();
+        let (length, jwt_ranges) = (reference.len(), Vec::from_iter(find_jwts(reference)));
         let terms = terms.iter().map(|term| ChangedTerm {
             reference: term.reference.into(),
             actual: term.actual.into(),
             previous_word: term.previous_word.into(),
             is_whole: term.range.len() == length,
             margins: [term.range.start, length - term.range.end],
-            is_masked_time: self.lacks_control && self.is_masked_time(channel, &delta.field, term),
+            is_in_jwt: (jwt_ranges.iter())
+                .any(|range| range.start < term.range.end && term.range.start < range.end),
             has_other_counterpart: self.has_other_counterpart(term),
         });
-        let deviation = delta.to_deviation(channel, terms.collect());
-        self.findings.deviations.push(Deviation { is_cleared_boolean, ..deviation });
+        self.findings.deviations.push(delta.to_deviation(channel, terms.collect()));
         true
     }
 
@@ -337,21 +330,18 @@ impl<'a> Pair<'a> {
         Some(Delta { actual: Some(Operand::Owned(actual)), ..delta.clone() })
     }
 
-    /// Compares the claims of the JSON Web Tokens in two sides' `texts`. One random claim makes all of
-    /// a token's text noise.
+    /// Compares the claims of the JSON Web Tokens in two sides' `texts`, and the secrets of those and of a
+    /// password hash. One random claim or a salt makes all of the text noise.
     fn compare_claims(&mut self, channel: Channel, field: &str, texts: [&str; 2]) {
         if matches!(self.relation, Relation::Production(..)) {
             return;
         }
-        let verify_token = &self.scope.settings.verify_token;
+        if texts[0].contains('$') {
+            self.compare_secrets(channel, field, texts);
+        }
         let [reference, actual] = texts.map(|text| find_jwts(text).map(|range| &text[range]));
-        if reference.zip(actual).any(|tokens| verify_token(tokens.0) && !verify_token(tokens.1)) {
-            let values = [true, false].map(Value::Bool);
-            self.walk(channel, |walker| {
-                walker.descend(&[field, CLAIMS_SUFFIX, VERIFIED_SUFFIX], |walker| {
-                    walker.compare(&values[0], &values[1])
-                });
-            });
+        for tokens in reference.zip(actual) {
+            self.compare_secrets(channel, &[field, CLAIMS_SUFFIX].concat(), tokens.into());
         }
         let [reference, actual] = texts.map(|text| {
             find_jwts(text).filter_map(|range| decode_jwt_claims(text[range].as_bytes()))
@@ -365,6 +355,21 @@ impl<'a> Pair<'a> {
             self.walk(channel, |walker| {
                 walker
                     .descend(&[field, CLAIMS_SUFFIX], |walker| walker.compare(&reference, &actual));
+            });
+        }
+    }
+
+    /// Adds a deviation if a known secret verifies only the first of `values`, which are signed or hashed.
+    fn compare_secrets(&mut self, channel: Channel, field: &str, values: [&str; 2]) {
+        let find_secret = &self.scope.settings.find_secret;
+        if find_secret(values[0]).is_some_and(|index| find_secret(values[1]) != Some(index)) {
+            let results = [true, false].map(Value::Bool);
+            self.walk(channel, |walker| {
+                let compare = |walker: &mut Walker<'_, '_>| {
+                    let [expected, actual] = results.map(|it| Some(Operand::Owned(it)));
+                    walker.add(DifferenceKind::Changed, expected, actual);
+                };
+                walker.descend(&[field, VERIFIED_SUFFIX], compare);
             });
         }
     }
@@ -433,21 +438,17 @@ impl<'a> Pair<'a> {
         };
         let masked = OnceCell::new();
         let get_masked = || masked.get_or_init(|| mask(actual));
-        let (mut has_time, mut has_echoed_time) = (false, false);
+        let mut has_time = false;
         let mut is_equivalent = |term: &Term| {
             if self.is_mapped(term.reference, term.actual) {
                 return true;
             }
-            if self.is_tolerated_time(channel, field, term, || *is_kept) {
+            if self.is_tolerated_time(term, || *is_kept) {
                 has_time = true;
                 return true;
             }
             if production.is_none() || term.reference.chars().count() != term.actual.chars().count()
             {
-                return false;
-            }
-            if self.is_echoed_time(channel, field, term) {
-                has_echoed_time = true;
                 return false;
             }
             if self.has_html_body
@@ -473,7 +474,6 @@ impl<'a> Pair<'a> {
         // also removes percent-encoding from the text of a body.
         let matches_decoded = || mask(&percent_decode_str(actual).decode_utf8_lossy()) == reference;
         if production.is_some()
-            && !has_echoed_time
             && (get_masked() == reference || (actual.contains('%') && matches_decoded()))
         {
             return (Vec::new(), false);
@@ -494,13 +494,6 @@ impl<'a> Pair<'a> {
         }
     }
 
-    /// Whether `term` is a time of which production's record has only a token.
-    fn is_masked_time(&self, channel: Channel, field: &str, term: &Term) -> bool {
-        matches!(self.relation, Relation::Production(production, _)
-            if self.scope.compare_times(term.reference, term.actual).is_some()
-                && !is_field_kept(self.scope.masker(), production, channel, field))
-    }
-
     /// Whether production's kept page has the token of `term` where a detector claims it. That can
     /// depend on a label in another element, which the text of `term` lacks.
     fn is_labeled_value(&self, term: &Term) -> bool {
@@ -518,25 +511,7 @@ impl<'a> Pair<'a> {
         count_tokens(scrubbed_page.as_bytes()) < count_tokens(&response.body)
     }
 
-    /// Whether production returned the tokenized time of `term` as it received it, in a run without a
-    /// control. A year has few days, so the side's other time can be that token's value by chance. It
-    /// is no chance if it is the current date.
-    fn is_echoed_time(&self, channel: Channel, field: &str, term: &Term) -> bool {
-        let is_distant =
-            |time: Time| time.seconds.abs_diff(self.scope.now_seconds) > MAX_CURRENT_DATE_SECONDS;
-        self.lacks_control
-            && Time::parse(term.actual).is_some_and(is_distant)
-            && self.is_masked_time(channel, field, term)
-            && matches!(self.relation, Relation::Production(production, _) if production.has_input(term.reference))
-    }
-
-    fn is_tolerated_time(
-        &self,
-        channel: Channel,
-        field: &str,
-        term: &Term,
-        is_kept: impl Fn() -> bool,
-    ) -> bool {
+    fn is_tolerated_time(&self, term: &Term, is_kept: impl Fn() -> bool) -> bool {
         let Some(is_near) = self.scope.compare_times(term.reference, term.actual) else {
             return false;
         };
@@ -545,17 +520,13 @@ impl<'a> Pair<'a> {
             (Relation::Production(..), _) if is_near || !self.scope.settings.has_virtual_clock => {
                 true
             }
-            // Where there is a control, the candidate's time is compared with that one's.
-            (Relation::Production(..), _) => {
-                !is_kept()
-                    && (!self.lacks_control
-                        || self.scope.is_token_of_near_time(term.reference, term.actual))
-            }
+            // A token does not keep distances, so the candidate's time is compared with the control's.
+            (Relation::Production(..), _) => !is_kept(),
             (_, TimeTolerance::Nowhere) => false,
-            (_, TimeTolerance::Fields(fields)) => {
+            (_, TimeTolerance::Within(seconds)) => {
                 is_near
-                    && (!has_production_value(channel, field)
-                        || contains_field(fields, channel, field))
+                    && self.scope.compare_times_within(term.reference, term.actual, seconds)
+                        == Some(true)
             }
             (_, TimeTolerance::Everywhere) => is_near,
         }
@@ -566,7 +537,10 @@ impl Scope<'_> {
     /// Whether `reference` is a time in the notation of `actual` and within `clock_tolerance` of it.
     /// Returns `None` if `actual` is no time.
     pub(crate) fn compare_times(&self, reference: &str, actual: &str) -> Option<bool> {
-        let tolerance = self.settings.tolerance_seconds;
+        self.compare_times_within(reference, actual, self.settings.tolerance_seconds)
+    }
+
+    fn compare_times_within(&self, reference: &str, actual: &str, tolerance: u64) -> Option<bool> {
         if let Some(time) = Time::parse(actual) {
             return Some(
                 Time::parse(reference).is_some_and(|other| other.is_near(time, tolerance)),
@@ -612,6 +586,7 @@ pub fn decode_jwt_claims(text: &[u8]) -> Option<Vec<u8>> {
 pub(crate) fn has_production_value(channel: Channel, field: &str) -> bool {
     channel.is_captured()
         && !field.contains(CLAIMS_SUFFIX)
+        && !field.ends_with(VERIFIED_SUFFIX)
         && !field.contains(SHARED_CALL_SUFFIX)
         && field != ETAG_FIELD
         && !is_side_only_field(field)

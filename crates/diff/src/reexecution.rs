@@ -3,29 +3,28 @@
 use std::sync::Arc;
 
 use shadowtee_verdict::{
-    Channel, Comparison, DifferenceKind, Disposition, InconclusiveReason, Side, Suspect,
-    VerdictKind,
+    Channel, Comparison, DifferenceKind, Disposition, InconclusiveReason, Suspect, VerdictKind,
 };
 
 use crate::cause::assign_causes;
-use crate::channel::SHARED_CALL_SUFFIX;
 use crate::comparator::{Comparator, build_comparison};
-use crate::decision::{Conditions, Decision, Repetition, decide_verdict, list_unexplained};
+use crate::decision::{
+    Conditions, Decision, MAX_ROUND_COUNT, Repetition, decide_verdict, list_unexplained,
+};
 use crate::deviation::Deviation;
 use crate::differences::ThreeWay;
 use crate::evidence::EvidenceBuilder;
 use crate::identifier::SessionState;
-use crate::input::{CallAnswer, Observation, format_route, get_status, measure_outcome};
+use crate::input::{CallAnswer, format_route, get_status, measure_outcome};
 use crate::profile::{Inputs, Variation};
 use crate::round::{Round, RoundResult};
 use crate::scope::Scope;
-use crate::screening::Screening;
 use crate::selector::is_field_kept;
 
 /// What is imperfect about the execution of a request, with the reason that a verdict then gets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Caveat {
-    /// It can make both sides differ from production. A control shows whether it did.
+    /// It can make both sides differ from production. The control shows whether it did.
     Shared(InconclusiveReason),
     /// It can make the sides differ from each other too.
     Unequal(InconclusiveReason),
@@ -44,19 +43,6 @@ pub enum Measuring {
     Never,
 }
 
-/// What a request may cost.
-#[derive(Clone, Debug)]
-pub struct RoundLimits {
-    /// After this many rounds, the verdict is final.
-    pub max_round_count: usize,
-    /// Whether to measure.
-    pub measuring: Measuring,
-    /// The result of [`crate::Screening::list_candidate_fields`]. They need one round less.
-    pub shown_fields: Vec<String>,
-    /// Whether the sides did the same in the concurrent replay, where no row is undone.
-    pub were_sides_equal: bool,
-}
-
 /// The rounds of one request on one state.
 #[derive(Debug)]
 pub struct Reexecution {
@@ -65,7 +51,9 @@ pub struct Reexecution {
     results: Vec<RoundResult>,
     /// In order of precedence.
     pub caveats: Vec<Caveat>,
-    limits: RoundLimits,
+    measuring: Measuring,
+    /// As in [`Conditions`].
+    shown_fields: Vec<String>,
     is_measuring: bool,
     /// The profile's version when `results` were computed.
     profile_version: u64,
@@ -73,25 +61,43 @@ pub struct Reexecution {
 }
 
 impl Reexecution {
-    /// Starts with `round`.
-    pub fn new(
+    /// Starts with `round`. No later round clears a
+    /// difference that the candidate alone has in it, unless the control varies there too.
+    pub fn from_first_execution(
         comparator: &Comparator,
         round: Round,
         caveats: Vec<Caveat>,
-        limits: RoundLimits,
+        measuring: Measuring,
     ) -> Self {
-        let mut reexecution = Self {
+        let mut rounds = Self {
             route: format_route(&round.production.capture),
             rounds: Vec::new(),
             results: Vec::new(),
             caveats,
-            limits,
+            measuring,
+            shown_fields: Vec::new(),
             is_measuring: false,
             profile_version: comparator.profile_version(),
             decision: Decision::Repeat(Repetition::default()),
         };
-        reexecution.add_round(comparator, round);
-        reexecution
+        rounds.add_round(comparator, round);
+        let deviations = rounds.results[0].candidate.iter();
+        rounds.shown_fields = deviations.map(|found| found.field.clone()).collect();
+        if !rounds.shown_fields.is_empty() {
+            rounds.update_decision(comparator);
+        }
+        rounds
+    }
+
+    /// Continues after another search has chosen the same execution. `caveats` replace those of the first search.
+    pub fn resume(mut self, comparator: &Comparator, caveats: Vec<Caveat>) -> Self {
+        let mut earlier_caveats = std::mem::replace(&mut self.caveats, caveats);
+        if !earlier_caveats.contains(&Caveat::Unequal(InconclusiveReason::State)) {
+            earlier_caveats.retain(|&it| it != Caveat::Unverified(InconclusiveReason::State));
+        }
+        self.add_caveats(earlier_caveats);
+        self.update_decision(comparator);
+        self
     }
 
     /// What the next round must provide, or `None` if the verdict is decided.
@@ -99,23 +105,31 @@ impl Reexecution {
         if let Decision::Repeat(repetition) = self.decision { Some(repetition) } else { None }
     }
 
+    /// Returns how many rounds it has.
+    pub fn count_rounds(&self) -> u64 {
+        self.rounds.len() as u64
+    }
+
     /// The round that shows the verdict, or else the last one.
     pub fn get_deciding_round(&self) -> &Round {
         &self.rounds[self.get_deciding_index()]
     }
 
-    /// Returns the rounds whose differences are explained: as chance, or as the candidate's fault.
-    pub fn list_explained_rounds(&self) -> &[Round] {
-        match self.decision {
-            Decision::Match(_) => &self.rounds,
-            Decision::Mismatch(index, _) => &self.rounds[index..=index],
-            _ => &[],
-        }
-    }
-
-    /// Whether the reference side had production's response and calls in some round.
+    /// Whether the control had production's response and calls in some round.
     pub fn is_reproduced(&self) -> bool {
         self.results.iter().any(RoundResult::is_reproduced)
+    }
+
+    /// Whether no round reproduces production, and the last one differs from it in a number that the control has
+    /// never varied in. That may be a duration, which is constant in virtual time.
+    pub fn has_constant_wrong_number(&self, comparator: &Comparator) -> bool {
+        let profile = comparator.settings.profile.read();
+        let mut deviations = self.results.last().into_iter().flat_map(|result| &result.reference);
+        !self.is_reproduced()
+            && deviations.any(|found| {
+                found.terms.iter().any(|term| term.actual.bytes().any(|it| it.is_ascii_digit()))
+                    && !profile.does_control_vary(&self.route, &found.field)
+            })
     }
 
     /// Whether it spends restarts on a control that does not reproduce production.
@@ -128,31 +142,14 @@ impl Reexecution {
         self.results.iter().any(|result| result.candidate.is_empty())
     }
 
-    /// Whether the verdict is inconclusive although the candidate alone has deviated.
-    pub fn has_unexplained_deviation(&self) -> bool {
-        match self.decision {
-            Decision::Unexplained(_, reason) => reason != InconclusiveReason::Clock,
-            Decision::Inconsistent(_) => self.results.iter().all(RoundResult::is_reproduced),
-            _ => false,
-        }
-    }
-
-    /// Whether a call or a row has deviated in some round.
-    pub fn has_effect_deviation(&self) -> bool {
-        let mut deviations =
-            self.results.iter().flat_map(|result| result.reference.iter().chain(&result.candidate));
-        deviations.any(|found| found.channel != Channel::Response)
-    }
-
-    /// Returns a hash of the route and the deviating fields. What further rounds show about one
-    /// request often decides the others with the same hash.
-    pub fn hash_deviations(&self) -> u64 {
-        let result = &self.results[self.get_deciding_index()];
-        let fields = result.reference.iter().chain(&result.candidate).map(|found| &found.field);
-        let fields: std::collections::BTreeSet<_> = fields.chain([&self.route]).collect();
-        fields
-            .iter()
-            .fold(0, |seed, field| xxhash_rust::xxh3::xxh3_64_with_seed(field.as_bytes(), seed))
+    /// Returns a hash of the first field in which the first round deviates, apart from confirmed regressions. Further
+    /// rounds of one request often decide the others of its route that have the same hash.
+    pub fn hash_unconfirmed_field(&self, comparator: &Comparator) -> u64 {
+        let (profile, first) = (comparator.settings.profile.read(), &self.results[0]);
+        let regressions =
+            first.candidate.iter().filter(|it| !profile.is_regression(&self.route, &it.field));
+        let field = first.reference.iter().chain(regressions).map(|found| &found.field).next();
+        field.map_or(0, |field| xxhash_rust::xxh3::xxh3_64(field.as_bytes()))
     }
 
     fn get_deciding_index(&self) -> usize {
@@ -202,11 +199,12 @@ impl Reexecution {
             earlier.input_id != result.input_id && earlier.is_candidate_reproduced()
         };
         if result.is_candidate_reproduced() && self.results.iter().any(has_other_inputs) {
-            let mut profile = comparator.settings.profile.borrow_mut();
+            let mut profile = comparator.settings.profile.write();
             for deviation in &result.reference {
                 profile.record_constant_candidate(&route, &deviation.field);
             }
         }
+        scope.count_choices(&result);
         self.rounds.push(round);
         self.results.push(result);
         self.update_decision(comparator);
@@ -217,7 +215,7 @@ impl Reexecution {
         comparator: &Comparator,
         deviations: impl IntoIterator<Item = &'a Deviation>,
     ) {
-        let mut profile = comparator.settings.profile.borrow_mut();
+        let mut profile = comparator.settings.profile.write();
         for deviation in deviations {
             profile.record_control_difference(&self.route, &deviation.field);
         }
@@ -237,44 +235,8 @@ impl Reexecution {
         self.decision = Decision::Unexplained(self.get_deciding_index(), reason);
     }
 
-    /// Whether the control of `other` did what this one's did where the candidate is blamed. Otherwise a
-    /// match in `other` may only mean that its state led neither side there.
-    pub fn is_control_repeated_by(&self, comparator: &Comparator, other: &Self) -> bool {
-        let [round, other_round] = [self, other].map(Self::get_deciding_round);
-        let timestamp = round.production.capture.header.timestamp;
-        let scope = Scope::new(&comparator.settings, &self.route, timestamp);
-        let Decision::Mismatch(_, fields) = &self.decision else { return false };
-        // In the other channels, a match has production's values.
-        let is_relevant = |found: &Deviation| {
-            !found.channel.is_captured()
-                && (self.is_blamed(found)
-                    || found.is_structural() && fields.iter().any(|it| it.0 == found.channel))
-        };
-        !other_round.compare_repetition(&scope, round).iter().any(is_relevant)
-    }
-
-    /// Whether `screening` has a difference of the candidate alone in each field in which it is blamed.
-    pub fn is_shown_by(&self, screening: &Screening) -> bool {
-        let shown_fields = screening.list_candidate_fields();
-        matches!(&self.decision, Decision::Mismatch(_, fields)
-            if fields.iter().all(|(_, field)| shown_fields.contains(field)))
-    }
-
-    /// Whether it blames a field that the concurrent replay has not shown, or clears one that it has.
-    pub fn contradicts_screening(&self, comparator: &Comparator) -> bool {
-        let shown_fields = &self.limits.shown_fields;
-        match &self.decision {
-            Decision::Mismatch(_, fields) => {
-                !fields.iter().any(|(_, field)| shown_fields.contains(field))
-                    && !self.is_accepted(comparator)
-            }
-            Decision::Match(_) => !shown_fields.is_empty(),
-            _ => false,
-        }
-    }
-
     /// Whether `round` lacks one of the deciding round's deviations in each field in which the candidate
-    /// is blamed. If there is none, whether it has a deviation, in a field of the concurrent replay's if that had any.
+    /// is blamed. If there is none, whether it has a deviation, in a field of the first round's if that had any.
     pub fn is_changed_in(&self, comparator: &Comparator, round: &Round) -> bool {
         let timestamp = round.production.capture.header.timestamp;
         let scope = Scope::new(&comparator.settings, &self.route, timestamp);
@@ -288,8 +250,8 @@ impl Reexecution {
             });
         }
         match changes.is_empty() {
-            true if self.limits.shown_fields.is_empty() => !deviations.is_empty(),
-            true => deviations.iter().any(|found| self.limits.shown_fields.contains(&found.field)),
+            true if self.shown_fields.is_empty() => !deviations.is_empty(),
+            true => deviations.iter().any(|found| self.shown_fields.contains(&found.field)),
             false => changes.into_values().all(|is_changed| is_changed),
         }
     }
@@ -304,34 +266,9 @@ impl Reexecution {
         }
     }
 
-    /// Whether both are mismatches, and it blames every field that `other` does.
-    pub fn includes_blame_of(&self, other: &Self) -> bool {
-        matches!((&self.decision, &other.decision), (Decision::Mismatch(_, own), Decision::Mismatch(_, others))
-            if others.iter().all(|field| own.contains(field)))
-    }
-
     fn is_blamed(&self, deviation: &Deviation) -> bool {
         let Decision::Mismatch(_, fields) = &self.decision else { return false };
         fields.iter().any(|found| found.0 == deviation.channel && found.1 == deviation.field)
-    }
-
-    /// Returns the side that alone differed from production in the concurrent replay, in a field that
-    /// is neither random nor has the same difference in these rounds.
-    pub fn find_unreproduced_side(
-        &self,
-        comparator: &Comparator,
-        screening: &Screening,
-    ) -> Option<Side> {
-        let profile = comparator.settings.profile.borrow();
-        let is_explained = |found: &Deviation| {
-            self.is_blamed(found)
-                // Production does not show which side has the wrong number of calls to a stub.
-                || found.field.ends_with(SHARED_CALL_SUFFIX)
-                || profile.get_variation(&self.route, &found.field) == Some(Variation::Random)
-        };
-        let (_, control) = self.get_deciding_round().get_reference();
-        (screening.find_lone_side(is_explained))
-            .or_else(|| screening.find_side_with_other_call(control, is_explained))
     }
 
     /// Decides again, with what other requests have added to the profile.
@@ -348,38 +285,53 @@ impl Reexecution {
             }
         }
         let is_due = |found: &Deviation| scope.profile().is_measurement_due(&route, &found.field);
-        self.is_measuring = match self.limits.measuring {
+        self.is_measuring = match self.measuring {
             Measuring::IfDue if self.rounds.len() > 2 && self.is_measuring => true,
             Measuring::IfDue => {
                 self.results.iter().flat_map(|result| &result.reference).any(is_due)
             }
             measuring => measuring == Measuring::Always,
         };
-        if self.is_reproduced() {
+        if self.is_reproduced() && self.results.len() > 1 {
             let deviations = self.results.iter().flat_map(|result| &result.reference);
             self.record_control_differences(comparator, deviations);
         }
         let repetition = scope.check_invariants(&self.rounds, &mut self.results);
         self.decision = self.decide(&scope);
-        if self.test_blame_on_control(&scope) {
+        let blamed = self.list_blame_on_control(&scope);
+        let is_random = |found: &Deviation| {
+            scope.profile().get_variation(&route, &found.field) == Some(Variation::Random)
+        };
+        // No pair of rounds teaches a value if the control also differs in its path there.
+        let unlearned = Vec::from_iter(
+            blamed.iter().filter(|found| !found.terms.is_empty() && !is_random(found)).cloned(),
+        );
+        scope.learn_variations(&unlearned, Inputs::Equal, true);
+        if unlearned.iter().any(is_random) {
+            return self.update_decision(comparator);
+        }
+        if !blamed.is_empty() {
+            let mut profile = comparator.settings.profile.write();
+            blamed.iter().for_each(|found| profile.record_uncheckable(&route, found));
+            drop(profile);
             self.decision = self.decide(&scope);
         }
         if let Some(repetition) = repetition
-            && self.rounds.len() < self.limits.max_round_count
+            && self.rounds.len() < MAX_ROUND_COUNT
             && (matches!(self.decision, Decision::Match(_)) || self.is_accepted(comparator))
         {
             self.decision = Decision::Repeat(repetition);
         }
         if let Decision::Mismatch(_, fields) = &self.decision {
-            let mut profile = comparator.settings.profile.borrow_mut();
+            let mut profile = comparator.settings.profile.write();
             fields.iter().for_each(|(_, field)| profile.record_regression(&route, field));
         }
     }
 
-    /// Records where the decision would blame a second control too. Returns whether it does anywhere.
-    fn test_blame_on_control(&self, scope: &Scope) -> bool {
+    /// Returns the deviations for which the decision would blame a second control too.
+    fn list_blame_on_control(&self, scope: &Scope) -> Vec<Deviation> {
         if !matches!(self.decision, Decision::Mismatch(..)) {
-            return false;
+            return Vec::new();
         }
         let rounds = Vec::from_iter(self.rounds.iter().zip(&self.results));
         let pairs = rounds.windows(2).filter(|pair| {
@@ -396,7 +348,7 @@ impl Reexecution {
             let has_it = |list: &&Vec<Deviation>| list.iter().any(|other| other.is_at(found));
             lists.iter().filter(has_it).count() * 2 >= lists.len()
         };
-        let mut blamed = Vec::<&Deviation>::new();
+        let mut blamed = Vec::<Deviation>::new();
         for found in lists.iter().flatten() {
             // A path that the control takes only sometimes has a test of its own.
             let is_path = matches!(
@@ -409,26 +361,21 @@ impl Reexecution {
                 && !scope.profile().is_regression(scope.route, &found.field)
                 && is_usual(found)
             {
-                blamed.push(found);
+                blamed.push(found.clone());
             }
         }
-        let mut profile = scope.settings.profile.borrow_mut();
-        blamed.iter().for_each(|found| profile.record_uncheckable(scope.route, found));
-        !blamed.is_empty()
+        blamed
     }
 
     fn decide(&self, scope: &Scope) -> Decision {
         let match_across_rounds = self.find_match_across_rounds(scope);
-        let mut profile = scope.settings.profile.borrow_mut();
+        let profile = scope.profile();
         let conditions = Conditions {
             profile: &profile,
             route: scope.route,
-            has_control: self.rounds[0].control.is_some(),
-            can_blame: self.can_blame(),
+            can_blame: !self.caveats.iter().any(|caveat| matches!(caveat, Caveat::Unequal(_))),
             is_measuring: self.is_measuring,
-            max_round_count: self.limits.max_round_count,
-            shown_fields: &self.limits.shown_fields,
-            were_sides_equal: self.limits.were_sides_equal,
+            shown_fields: &self.shown_fields,
             match_across_rounds,
             is_accepted: &|found| scope.find_acceptance(found).is_some(),
         };
@@ -436,9 +383,10 @@ impl Reexecution {
         if let Decision::Unexplained(..) = decision {
             let deviations =
                 self.results.iter().flat_map(|result| list_unexplained(result, conditions));
-            for field in Vec::from_iter(deviations.map(|found| found.field.clone())) {
-                profile.record_intermittence(scope.route, &field);
-            }
+            let fields = Vec::from_iter(deviations.map(|found| found.field.clone()));
+            drop(profile);
+            let mut profile = scope.settings.profile.write();
+            fields.iter().for_each(|field| profile.record_intermittence(scope.route, field));
         }
         decision
     }
@@ -454,25 +402,12 @@ impl Reexecution {
         (self.rounds[index].has_rows_of(scope, &self.rounds[control_index])).then_some(index)
     }
 
-    fn can_blame(&self) -> bool {
-        let round = &self.rounds[0];
-        let is_excuse = |caveat: &Caveat| match caveat {
-            Caveat::Shared(_) => round.control.is_none(),
-            Caveat::Unequal(_) => true,
-            Caveat::Unverified(_) => false,
-        };
-        !self.caveats.iter().any(is_excuse)
-            && (round.control.is_some()
-                || !(round.has_unrecorded_call() || round.has_unreproduced_error()))
-    }
-
     fn find_reason(
         &self,
         scope: &Scope,
         round: &Round,
         result: &RoundResult,
     ) -> InconclusiveReason {
-        let (_, reference) = round.get_reference();
         let find_caveat = |is_unequal: bool| {
             self.caveats.iter().find_map(|caveat| match *caveat {
                 Caveat::Unequal(reason) => Some(reason),
@@ -483,13 +418,11 @@ impl Reexecution {
         let is_time = |deviation: &Deviation| {
             let mut terms = deviation.terms.iter();
             terms.any(|term| scope.compare_times(&term.reference, &term.actual).is_some())
-                && !deviation.is_masked_time()
         };
         let is_masked = |deviation: &Deviation| match deviation.kind {
             DifferenceKind::Reordered => true,
-            _ if deviation.is_cleared_boolean || deviation.is_unverified_digest => true,
             _ if deviation.field == "status" => {
-                matches!(get_status(&reference.outcome), Some(400 | 422))
+                matches!(get_status(&round.control.outcome), Some(400 | 422))
             }
             _ => {
                 !deviation.terms.is_empty()
@@ -502,10 +435,7 @@ impl Reexecution {
             }
         };
         let own_reasons = [
-            (
-                round.control.is_some() && reference.outcome.response().is_none(),
-                InconclusiveReason::ControlFailed,
-            ),
+            (round.control.outcome.response().is_none(), InconclusiveReason::ControlFailed),
             (
                 result.is_candidate_reproduced() && !round.has_unrecorded_call(),
                 InconclusiveReason::UnverifiedRows,
@@ -519,7 +449,9 @@ impl Reexecution {
         let find_first = |reasons: &[(bool, InconclusiveReason)]| {
             reasons.iter().find(|(applies, _)| *applies).map(|(_, reason)| *reason)
         };
-        if round.has_unreproduced_error() {
+        if round.has_unreproduced_error()
+            || round.production.capture.exchange.outcome.response().is_none()
+        {
             return InconclusiveReason::ProductionFailed;
         }
         (find_caveat(true).or(find_first(&own_reasons[..2])))
@@ -540,11 +472,6 @@ impl Reexecution {
             Decision::Mismatch(..) => return VerdictKind::Mismatch,
             Decision::Match(_) => return self.get_matching_verdict(round),
             Decision::Unreproduced(_) => self.find_reason(&scope, round, result),
-            Decision::Uncheckable(_)
-                if result.reference.iter().any(|it| it.is_unverified_digest) =>
-            {
-                self.find_reason(&scope, round, result)
-            }
             Decision::Inconsistent(_) if self.results.iter().all(RoundResult::is_reproduced) => {
                 InconclusiveReason::NotReproduced
             }
@@ -552,7 +479,7 @@ impl Reexecution {
                 InconclusiveReason::Nondeterministic
             }
             Decision::Unexplained(_, reason) => reason,
-            Decision::Repeat(_) => InconclusiveReason::Budget,
+            Decision::Repeat(_) => InconclusiveReason::NotReproduced,
         })
     }
 
@@ -585,7 +512,7 @@ impl Reexecution {
             let deviations = self.results[index].reference.iter();
             let fields: std::collections::BTreeSet<_> =
                 deviations.map(|found| &found.field).collect();
-            let mut profile = comparator.settings.profile.borrow_mut();
+            let mut profile = comparator.settings.profile.write();
             fields.into_iter().for_each(|field| profile.record_failure(&self.route, field));
         }
     }
@@ -599,7 +526,6 @@ impl Reexecution {
         scope.masked_texts = round.production.list_masked_texts();
         scope.notes.replace(result.notes);
         let sides = ThreeWay {
-            reference_side: round.get_reference().0,
             reference: &result.reference,
             candidate: &result.candidate,
             production: result.production.as_deref().unwrap_or_default(),
@@ -634,15 +560,14 @@ impl Reexecution {
         }
         assign_causes(session, &self.route, &mut findings);
         let differences: Vec<_> = findings.into_iter().map(|found| found.difference).collect();
-        let evidence = comparator.needs_evidence(&self.route, &differences).then(|| {
-            let builder = EvidenceBuilder(&scope);
-            Arc::new(builder.build(&round.production, &round.candidate, round.control.as_ref()))
-        });
+        let evidence = comparator
+            .needs_evidence(&self.route, capture.header.timestamp, &differences)
+            .then(|| Arc::new(EvidenceBuilder(&scope).build(round)));
         let notes = scope.notes.take();
         Comparison {
             production: Some(measure_outcome(&capture.exchange.outcome, capture.latency)),
             candidate: Some(round.candidate.measure()),
-            control: round.control.as_ref().map(Observation::measure),
+            control: Some(round.control.measure()),
             evidence,
             ..build_comparison(&capture.header, self.route, kind, differences, notes)
         }
@@ -666,12 +591,12 @@ impl std::fmt::Display for Reexecution {
 }
 
 impl Round {
-    /// Whether the reference side made a call that production may have made too, and whose recording
+    /// Whether the control made a call that production may have made too, and whose recording
     /// was dropped. The exact repeat of a call that had succeeded is none.
     pub fn has_unrecorded_call(&self) -> bool {
-        let (_, side) = self.get_reference();
-        side.list_calls().filter(|call| call.answer == CallAnswer::Unanswered).any(|call| {
-            !side.list_calls().any(|earlier| {
+        let calls = self.control.list_calls();
+        calls.clone().filter(|call| call.answer == CallAnswer::Unanswered).any(|call| {
+            !calls.clone().any(|earlier| {
                 let CallAnswer::Recording(index) = earlier.answer else { return false };
                 (&earlier.request.target, &earlier.request.body)
                     == (&call.request.target, &call.request.body)

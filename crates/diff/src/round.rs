@@ -1,9 +1,12 @@
 //! One execution of a request alone on both sides, and its three comparisons.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use shadowtee_capture::{RowChange, RowOperation};
 use shadowtee_verdict::{Channel, Side};
 
-use crate::channel::RowPatches;
+use crate::channel::RowDifference;
 use crate::comparator::Comparator;
 use crate::deviation::Deviation;
 use crate::identifier::{KeyMap, SessionState, learn_identifiers, mark_coincidences};
@@ -35,18 +38,18 @@ pub struct Round {
     pub identifiers: SessionIdentifiers,
     /// What the candidate did.
     pub candidate: Observation,
-    /// What the control did, if the run has one.
-    pub control: Option<Observation>,
+    /// What the control did.
+    pub control: Observation,
     /// Rounds with equal numbers started with the same sequence values, at the same time.
     pub input_id: u64,
     /// Whether both services were started for this round.
     pub has_new_processes: bool,
     /// Whether both sides saw one instant throughout.
     pub is_clock_exact: bool,
+    /// How far the control's and the candidate's virtual time advanced until the response. `None` if real time passed.
+    pub virtual_latencies: Option<[Duration; 2]>,
     /// Whether effects were awaited for all of `call_window`.
     pub has_full_wait: bool,
-    /// Whether its session's earlier requests ran just before it, and may have left work running.
-    pub follows_requests: bool,
     /// Whether the clock ran from the start.
     pub has_running_clock: bool,
 }
@@ -54,7 +57,7 @@ pub struct Round {
 /// The deviations of a round that the profile does not explain.
 #[derive(Debug)]
 pub(crate) struct RoundResult {
-    /// Between production and the reference side.
+    /// Between production and the control.
     pub(crate) reference: Vec<Deviation>,
     /// Between the control and the candidate, except where the candidate has production's value.
     pub(crate) candidate: Vec<Deviation>,
@@ -76,7 +79,6 @@ pub(crate) struct RoundResult {
     pub(crate) has_new_processes: bool,
     pub(crate) has_full_wait: bool,
     pub(crate) has_running_clock: bool,
-    pub(crate) follows_requests: bool,
     pub(crate) notes: Notes,
 }
 
@@ -90,37 +92,22 @@ pub struct RowAgreement {
 }
 
 impl Round {
-    /// The side that is expected to reproduce production: the control, if the run has one.
-    pub fn get_reference(&self) -> (Side, &Observation) {
-        match &self.control {
-            Some(control) => (Side::Control, control),
-            None => (Side::Candidate, &self.candidate),
-        }
-    }
-
     /// Iterates over what the sides did.
     pub fn list_observations(&self) -> impl Iterator<Item = &Observation> {
-        [&self.candidate].into_iter().chain(&self.control)
+        [&self.candidate, &self.control].into_iter()
     }
 
-    /// Whether the reference side wrote a row.
-    pub fn has_reference_rows(&self) -> bool {
-        self.get_reference().1.list_rows().next().is_some()
+    /// Whether the control wrote a row.
+    pub fn has_control_rows(&self) -> bool {
+        self.control.list_rows().next().is_some()
     }
 
-    /// Whether production had a server error that the reference side did not have. Its cause, such as an
+    /// Whether production had a server error that the control did not have. Its cause, such as an
     /// outage, is not recorded.
     pub fn has_unreproduced_error(&self) -> bool {
-        let outcomes = [&self.production.capture.exchange.outcome, &self.get_reference().1.outcome];
+        let outcomes = [&self.production.capture.exchange.outcome, &self.control.outcome];
         let [production, reference] = outcomes.map(get_status);
         production >= Some(500) && reference.is_some_and(|status| status < 500)
-    }
-
-    /// Whether the sides may have made a write that production failed to make.
-    pub fn may_have_unrecorded_write(&self) -> bool {
-        let exchange = &self.production.capture.exchange;
-        !is_safe_method(&exchange.request.method)
-            && (exchange.outcome.response().is_none() || self.has_unreproduced_error())
     }
 
     pub(crate) fn has_omitted_rows(&self) -> bool {
@@ -132,41 +119,43 @@ impl Round {
         let mut pair = Pair::new(scope, relation, &self.identifiers.messages);
         if !self.is_clock_exact {
             pair.time_tolerance = TimeTolerance::Everywhere;
+        } else if let seconds @ 1.. = self.production.count_waiting_seconds() {
+            pair.time_tolerance = TimeTolerance::Within(seconds);
         }
         pair.is_alone = true;
         pair.known_keys = matches!(relation, Relation::Sides).then_some(&self.identifiers.keys);
         pair
     }
 
-    fn compare_with_production(
-        &self,
-        scope: &Scope,
-        (side, actual): (Side, &Observation),
-    ) -> Findings {
+    fn compare_with_production(&self, scope: &Scope, side: Side) -> Findings {
+        let actual = match side {
+            Side::Candidate => &self.candidate,
+            Side::Control => &self.control,
+        };
         let production = &self.production;
         let mut pair = self.create_pair(scope, Relation::Production(production, side));
-        pair.lacks_control = self.control.is_none();
         pair.compare_responses(&production.capture.exchange.outcome, &actual.outcome);
         pair.compare_calls(production.get_calls(), production.get_calls_of(&actual.effects));
         pair.findings
     }
 
     /// The rows come first, because their keys explain values in the messages.
-    fn compare_sides(&self, scope: &Scope, control: &Observation) -> Findings {
-        let (mut pair, production) = (self.create_pair(scope, Relation::Sides), &self.production);
-        pair.compare_rows(control.list_rows(), self.candidate.list_rows());
-        pair.compare_responses(&control.outcome, &self.candidate.outcome);
+    fn compare_sides(&self, scope: &Scope) -> Findings {
+        let Self { production, control, candidate, .. } = self;
+        let mut pair = self.create_pair(scope, Relation::Sides);
+        pair.compare_rows(control.list_rows(), candidate.list_rows());
+        pair.compare_responses(&control.outcome, &candidate.outcome);
         pair.compare_calls(
             production.get_calls_of(&control.effects),
-            production.get_calls_of(&self.candidate.effects),
+            production.get_calls_of(&candidate.effects),
         );
-        pair.compare_writes(&control.effects, &self.candidate.effects);
+        pair.compare_writes(&control.effects, &candidate.effects);
         pair.findings
     }
 
-    /// Returns where the reference side differs from its execution in the `earlier` round.
+    /// Returns where the control differs from its execution in the `earlier` round.
     pub(crate) fn compare_repetition(&self, scope: &Scope, earlier: &Self) -> Vec<Deviation> {
-        let [(_, left), (_, right)] = [earlier, self].map(Self::get_reference);
+        let (left, right) = (&earlier.control, &self.control);
         let mut pair = self.create_pair(scope, Relation::Repetitions);
         if !earlier.is_clock_exact || earlier.input_id != self.input_id {
             pair.time_tolerance = TimeTolerance::Everywhere;
@@ -182,43 +171,40 @@ impl Round {
         pair.findings.deviations
     }
 
-    /// Returns what this round's reference side would be blamed for as the candidate of the `earlier` round.
+    /// Returns what this round's control would be blamed for as the candidate of the `earlier` round.
     pub(crate) fn compare_as_candidate(&self, scope: &Scope, earlier: &Self) -> Vec<Deviation> {
-        let deviations = self.compare_repetition(scope, earlier);
-        let mut findings = Findings { deviations, ..Findings::default() };
-        scope.remove_side_noise(&mut findings, Inputs::Equal, None, ReuseCheck::Skipped);
-        findings.deviations
+        let mut reference = earlier.compare_with_production(scope, Side::Control);
+        scope.remove_production_noise(&mut reference);
+        // The candidate must have each element that the control shares with production, and random samples share some.
+        let (elements, others): (Vec<_>, _) = (self.compare_repetition(scope, earlier).into_iter())
+            .partition(|found| found.field.contains("[]"));
+        let remove_noise = |(deviations, reference)| {
+            let mut findings = Findings { deviations, ..Findings::default() };
+            scope.remove_side_noise(&mut findings, Inputs::Equal, reference, ReuseCheck::Skipped);
+            findings.deviations
+        };
+        [(elements, Some(&reference)), (others, None)].into_iter().flat_map(remove_noise).collect()
     }
 
     /// Whether the candidate wrote the rows and the stores as the control did in the round `other`.
     pub(crate) fn has_rows_of(&self, scope: &Scope, other: &Self) -> bool {
         let mut pair = self.create_pair(scope, Relation::Sides);
         pair.time_tolerance = TimeTolerance::Everywhere;
-        pair.compare_rows(other.get_reference().1.list_rows(), self.candidate.list_rows());
-        pair.compare_writes(&other.get_reference().1.effects, &self.candidate.effects);
+        pair.compare_rows(other.control.list_rows(), self.candidate.list_rows());
+        pair.compare_writes(&other.control.effects, &self.candidate.effects);
         scope.remove_side_noise(&mut pair.findings, Inputs::Different, None, ReuseCheck::Skipped);
         pair.findings.deviations.is_empty()
     }
 
     pub(crate) fn assess(&self, scope: &Scope) -> RoundResult {
         let capture = &self.production.capture;
-        let (side, reference_observation) = self.get_reference();
-        let mut reference = self.compare_with_production(scope, (side, reference_observation));
+        let mut reference = self.compare_with_production(scope, Side::Control);
         let control_deviations = reference.deviations.clone();
         scope.remove_production_noise(&mut reference);
-        let (mut candidate, mut production) = (Findings::default(), None);
-        if let Some(control) = &self.control {
-            candidate = self.compare_sides(scope, control);
-            scope.remove_side_noise(
-                &mut candidate,
-                Inputs::Equal,
-                Some(&reference),
-                ReuseCheck::Full,
-            );
-        }
+        let (mut candidate, mut production) = (self.compare_sides(scope), None);
+        scope.remove_side_noise(&mut candidate, Inputs::Equal, Some(&reference), ReuseCheck::Full);
         if !candidate.deviations.is_empty() {
-            let mut findings =
-                self.compare_with_production(scope, (Side::Candidate, &self.candidate));
+            let mut findings = self.compare_with_production(scope, Side::Candidate);
             let own_deviations: Vec<_> = (findings.deviations)
                 .extract_if(.., |found| has_own_term(found, &control_deviations))
                 .collect();
@@ -249,7 +235,7 @@ impl Round {
         }
         let is_read = is_safe_method(&capture.exchange.request.method);
         let has_unanswered_call =
-            reference_observation.list_calls().any(|call| call.answer == CallAnswer::Unanswered);
+            self.control.list_calls().any(|call| call.answer == CallAnswer::Unanswered);
         RoundResult {
             has_unanswered_call,
             needs_second_draw: candidate.needs_second_draw,
@@ -258,7 +244,7 @@ impl Round {
             restored_count: 0,
             noise: candidate.noise,
             production,
-            is_control_usable: get_status(&reference_observation.outcome)
+            is_control_usable: get_status(&self.control.outcome)
                 == get_status(&capture.exchange.outcome)
                 && !has_unanswered_call,
             is_read_only: is_read
@@ -267,7 +253,6 @@ impl Round {
             has_new_processes: self.has_new_processes,
             has_full_wait: self.has_full_wait,
             has_running_clock: self.has_running_clock,
-            follows_requests: self.follows_requests,
             notes: scope.notes.take(),
         }
     }
@@ -293,30 +278,23 @@ impl Comparator {
     /// Returns the identifiers of the session after `round`.
     pub fn learn_identifiers(&self, round: &Round) -> SessionIdentifiers {
         self.use_scope(round, |scope| {
-            let reference = round.compare_with_production(scope, round.get_reference());
-            let candidate =
-                round.control.as_ref().map(|control| round.compare_sides(scope, control));
+            let reference = round.compare_with_production(scope, Side::Control);
+            let candidate = round.compare_sides(scope);
             let SessionIdentifiers { mut messages, mut keys } = round.identifiers.clone();
             messages.take_new_serials();
-            learn_identifiers(
-                scope,
-                &mut messages,
-                &round.production,
-                &reference,
-                candidate.as_ref(),
-            );
+            learn_identifiers(scope, &mut messages, &round.production, &reference, &candidate);
             let serials = messages.take_new_serials();
             mark_coincidences(&mut messages, &round.production.capture.exchange.request, &serials);
-            keys.extend(&candidate.unwrap_or_default().new_keys);
+            keys.extend(&candidate.new_keys);
             SessionIdentifiers { messages, keys }
         })
     }
 
-    /// Returns how far the reference side's response and calls are from production's. It is 0 if
+    /// Returns how far the control's response and calls are from production's. It is 0 if
     /// they are reproduced, and at least [`OTHER_PATH_DISTANCE`] for another status or other calls.
     pub fn measure_distance(&self, round: &Round) -> usize {
         self.use_scope(round, |scope| {
-            let mut findings = round.compare_with_production(scope, round.get_reference());
+            let mut findings = round.compare_with_production(scope, Side::Control);
             scope.remove_production_noise(&mut findings);
             let weigh = |deviation: &Deviation| match deviation.channel {
                 _ if deviation.field == "status" => OTHER_STATUS_DISTANCE,
@@ -327,17 +305,51 @@ impl Comparator {
         })
     }
 
-    /// Returns production's and the reference side's value wherever they differ in `round`.
+    /// Whether the control did the same in `round` as in the `earlier` one, apart from known noise.
+    pub fn is_control_repeated(&self, round: &Round, earlier: &Round) -> bool {
+        self.use_scope(round, |scope| {
+            let deviations = round.compare_repetition(scope, earlier);
+            let profile = scope.profile();
+            deviations.iter().all(|it| profile.get_variation(scope.route, &it.field).is_some())
+        })
+    }
+
+    /// Learns the generated values in which the controls of both `rounds` differ from that of an `earlier` one
+    /// with equal inputs.
+    pub fn learn_random_values(&self, rounds: [&Round; 2], earlier: &Round) {
+        self.use_scope(earlier, |scope| {
+            let [mut deviations, others] = rounds.map(|it| it.compare_repetition(scope, earlier));
+            deviations.retain(|deviation| others.iter().any(|other| other.is_at(deviation)));
+            scope.learn_variations(&deviations, Inputs::Equal, false);
+        });
+    }
+
+    /// Whether the candidate differs from the control in `round`, beyond the noise that is known.
+    pub fn do_sides_differ(&self, round: &Round) -> bool {
+        self.use_scope(round, |scope| {
+            let mut findings = round.compare_sides(scope);
+            scope.remove_side_noise(&mut findings, Inputs::Equal, None, ReuseCheck::Skipped);
+            !findings.deviations.is_empty()
+        })
+    }
+
+    /// Returns the fields in which the candidate differs from the control in `round`, except by noise.
+    pub fn list_side_differences(&self, round: &Round) -> BTreeSet<String> {
+        let deviations = self.use_scope(round, |scope| round.assess(scope).candidate);
+        deviations.into_iter().map(|deviation| deviation.field).collect()
+    }
+
+    /// Returns production's and the control's value wherever they differ in `round`.
     pub fn list_changed_values(&self, round: &Round) -> Vec<(String, String)> {
         self.use_scope(round, |scope| {
-            let mut findings = round.compare_with_production(scope, round.get_reference());
+            let mut findings = round.compare_with_production(scope, Side::Control);
             scope.remove_production_noise(&mut findings);
             let terms = findings.deviations.into_iter().flat_map(|found| found.terms);
             terms.map(|term| (term.reference, term.actual)).collect()
         })
     }
 
-    /// Compares a transaction of the reference side in `round` with one of production's. Returns
+    /// Compares a transaction of the control in `round` with one of production's. Returns
     /// `None` if production's lacks one of its rows.
     pub fn compare_with_logged_rows<'r>(
         &self,
@@ -347,7 +359,7 @@ impl Comparator {
         known_keys: &[(String, String)],
     ) -> Option<RowAgreement> {
         self.use_scope(round, |scope| {
-            let relation = Relation::Production(&round.production, round.get_reference().0);
+            let relation = Relation::Production(&round.production, Side::Control);
             let mut pair = round.create_pair(scope, relation);
             pair.new_keys.extend(known_keys);
             pair.compare_rows(logged_rows, rows);
@@ -361,16 +373,16 @@ impl Comparator {
         })
     }
 
-    /// Returns what the candidate wrote differently in `round`, or `None` if patches cannot express
-    /// that. `keys` are those of [`RowAgreement::keys`].
-    pub fn list_row_patches(&self, round: &Round, keys: &[(String, String)]) -> Option<RowPatches> {
-        let Some(control) = &round.control else { return Some(RowPatches::default()) };
-        let to_production = |value: &str| {
-            keys.iter().find(|keys| keys.1 == value).map_or(value, |keys| &keys.0).to_owned()
-        };
+    /// Returns the rows that the candidate left differently from the control in `round`. `keys` are those
+    /// of [`RowAgreement::keys`].
+    pub fn list_row_differences(
+        &self,
+        round: &Round,
+        keys: &[(String, String)],
+    ) -> Vec<RowDifference> {
         self.use_scope(round, |scope| {
             let mut pair = round.create_pair(scope, Relation::Sides);
-            pair.list_patches(control.list_rows(), round.candidate.list_rows(), to_production)
+            pair.list_row_differences(round.control.list_rows(), round.candidate.list_rows(), keys)
         })
     }
 }

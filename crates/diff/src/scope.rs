@@ -1,6 +1,7 @@
 //! What the comparisons of one request share: the run's settings, and the rules that applied.
 
-use std::cell::{Ref, RefCell};
+use std::cell::RefCell;
+use std::ops::Deref;
 use std::sync::Arc;
 
 use shadowtee_capture::Timestamp;
@@ -8,27 +9,27 @@ use shadowtee_config::{CompareConfig, RuleAction};
 use shadowtee_verdict::Channel;
 
 use crate::input::{NoMasking, TextMasker};
-use crate::profile::Profile;
+use crate::profile::{Profile, SharedProfile};
 use crate::rules::{Rule, Rules};
 use crate::timestamp::to_unix_seconds;
 
 const MAX_FIELD_COUNT: usize = 32;
 pub(crate) const MAX_FIELD_BYTES: usize = 200;
 
-/// Returns whether a JSON Web Token has a valid signature.
-pub(crate) type TokenVerifier = dyn Fn(&str) -> bool + Send;
+/// Returns the index of the known secret that verifies a JSON Web Token or a password hash.
+pub(crate) type SecretFinder = dyn Fn(&str) -> Option<usize> + Send;
 
 /// What is the same for all requests of a partition.
 pub(crate) struct Settings {
     pub(crate) masker: Arc<dyn TextMasker>,
-    pub(crate) verify_token: Box<TokenVerifier>,
+    pub(crate) find_secret: Box<SecretFinder>,
     pub(crate) rules: Rules,
     pub(crate) tolerance_seconds: u64,
     pub(crate) has_database: bool,
     pub(crate) has_message_sink: bool,
     /// Whether the sides see the capture's time.
     pub(crate) has_virtual_clock: bool,
-    pub(crate) profile: RefCell<Profile>,
+    pub(crate) profile: SharedProfile,
 }
 
 impl Settings {
@@ -36,13 +37,13 @@ impl Settings {
     pub(crate) fn without_masking(config: &CompareConfig) -> Self {
         Self {
             masker: Arc::new(NoMasking),
-            verify_token: Box::new(|_| false),
+            find_secret: Box::new(|_| None),
             rules: Rules::new(&config.rules),
             tolerance_seconds: config.clock_tolerance.as_secs(),
             has_database: true,
             has_message_sink: false,
             has_virtual_clock: true,
-            profile: RefCell::default(),
+            profile: SharedProfile::default(),
         }
     }
 }
@@ -93,8 +94,8 @@ impl<'a> Scope<'a> {
         &*self.settings.masker
     }
 
-    pub(crate) fn profile(&self) -> Ref<'a, Profile> {
-        self.settings.profile.borrow()
+    pub(crate) fn profile(&self) -> impl Deref<Target = Profile> + use<'a> {
+        self.settings.profile.read()
     }
 
     /// Returns the rule with `action` for `field`, and records that it was used.

@@ -69,18 +69,6 @@ impl Time {
         (self.notation == other.notation).then_some(distance)
     }
 
-    pub(crate) fn has_iso_time_of_day(self) -> bool {
-        matches!(self.notation, Notation::DateTime { .. } | Notation::TimeOfDay)
-    }
-
-    /// Reduces `seconds` to the range of this notation.
-    pub(crate) fn wrap_seconds(self, seconds: i64) -> i64 {
-        match self.notation {
-            Notation::TimeOfDay => seconds.rem_euclid(SECONDS_PER_DAY),
-            _ => seconds,
-        }
-    }
-
     /// Returns the time from `self` to `other`, rounded to minutes.
     pub(crate) fn get_minutes_until(self, other: Self) -> i64 {
         (other.seconds - self.seconds + 30).div_euclid(60)

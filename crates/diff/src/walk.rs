@@ -6,12 +6,14 @@ use std::mem::discriminant;
 use std::ops::Deref;
 use std::rc::Rc;
 
+use foldhash::HashSet;
 use shadowtee_config::RuleAction;
 use shadowtee_verdict::{Channel, DifferenceKind};
 
 use crate::body::{format_selector, split_element};
-use crate::deviation::{ChangedTerm, Deviation, render_value};
+use crate::deviation::{ChangedTerm, Deviation, ValueSummary};
 use crate::identifier::{MovedKeys, is_identifier_key};
+use crate::map_entries::{align_sorted_members, pair_map_entries};
 use crate::pairing::{Pairing, pair_elements, pair_in_order};
 use crate::scope::Scope;
 use crate::value::{Member, ORDERED_KEY, Value, are_numbers_equal};
@@ -67,11 +69,9 @@ impl Delta<'_> {
             channel,
             field: self.field.clone(),
             kind: self.kind,
-            reference: self.reference.as_deref().map(render_value),
-            actual: self.actual.as_deref().map(render_value),
+            reference: self.reference.as_deref().map(ValueSummary::new),
+            actual: self.actual.as_deref().map(ValueSummary::new),
             terms,
-            is_cleared_boolean: false,
-            is_unverified_digest: false,
         }
     }
 }
@@ -79,9 +79,11 @@ impl Delta<'_> {
 /// Returns the spellings that a key of the actual side may have in the reference.
 pub(crate) type KeyTranslator<'a> = &'a dyn Fn(&str) -> Vec<String>;
 
+pub(crate) const MOVED_KEY_LABEL: &str = "refers to another row";
+
 /// Describes an actual `value` that has the reference's key, and so does not name the same row.
 pub(crate) fn describe_moved_key(value: Value<'_>) -> Operand<'_> {
-    Operand::Owned(Value::Object(vec![("refers to another row".into(), value)]))
+    Operand::Owned(Value::Object(vec![(MOVED_KEY_LABEL.into(), value)]))
 }
 
 pub(crate) struct Walker<'a, 'v> {
@@ -368,8 +370,30 @@ impl<'a, 'v> Walker<'a, 'v> {
         })
     }
 
+    /// Compares the map entries that have equal keys, and their order. Returns their indexes in
+    /// `reference` and in `actual`.
+    fn compare_map_entries(
+        &mut self,
+        reference: &'v [Member<'v>],
+        actual: &'v [Member<'v>],
+    ) -> (HashSet<usize>, HashSet<usize>) {
+        let maps = pair_map_entries(reference, actual, |key| self.get_translations(key));
+        for pairs in &maps {
+            let Some(&(first_index, _)) = pairs.first() else { continue };
+            for &(actual_index, index) in pairs {
+                self.compare_member(&reference[index], &actual[actual_index]);
+            }
+            self.descend_to_member(&actual[first_index].0, |walker| {
+                walker.compare_member_order(reference, actual, pairs.clone());
+            });
+        }
+        maps.into_iter().flatten().map(|(actual_index, index)| (index, actual_index)).unzip()
+    }
+
     fn compare_objects(&mut self, reference: &'v [Member<'v>], actual: &'v [Member<'v>]) {
-        let pairs = reference.iter().zip(actual);
+        let (reference_entries, actual_entries) = self.compare_map_entries(reference, actual);
+        let first_entry_index = reference_entries.iter().chain(&actual_entries).min();
+        let pairs = reference.iter().zip(actual).take(*first_entry_index.unwrap_or(&usize::MAX));
         let moved_keys = self.moved_keys;
         let get_key = |member: &'v Member<'v>| {
             moved_keys.map_or(Cow::Borrowed(&*member.0), |it| it.translate_text(&member.0).into())
@@ -392,9 +416,12 @@ impl<'a, 'v> Walker<'a, 'v> {
         // Members with the same key are paired in order.
         let mut unpaired = HashMap::<Cow<str>, Vec<usize>>::new();
         for (index, member) in reference.iter().enumerate().skip(common_length).rev() {
-            unpaired.entry(get_key(member)).or_default().push(index);
+            if !reference_entries.contains(&index) {
+                unpaired.entry(get_key(member)).or_default().push(index);
+            }
         }
         let mut extra: Vec<_> = actual.iter().enumerate().skip(common_length).collect();
+        extra.retain(|(index, _)| !actual_entries.contains(index));
         let mut pairs = Vec::new();
         for is_translated in [false, true] {
             extra.retain(|&(actual_index, member)| {
@@ -420,7 +447,7 @@ impl<'a, 'v> Walker<'a, 'v> {
         self.compare_remaining_members(reference, &missing, &extra);
     }
 
-    /// `pairs` has the actual and the reference index of corresponding members of an XML element.
+    /// `pairs` has the actual and the reference index of corresponding members of an XML element or a map.
     fn compare_member_order(
         &mut self,
         reference: &'v [Member<'v>],
@@ -445,8 +472,13 @@ impl<'a, 'v> Walker<'a, 'v> {
         missing: &[usize],
         extra: &[&'v Member<'v>],
     ) {
-        let (identified, mut extra): (Vec<_>, Vec<_>) =
+        let (mut identified, mut extra): (Vec<_>, Vec<_>) =
             extra.iter().copied().partition(|member| is_identifier_key(&member.0));
+        if self.masked_channel.is_none() {
+            let members = missing.iter().map(|&index| &reference[index]);
+            let members = Vec::from_iter(members.filter(|member| is_identifier_key(&member.0)));
+            align_sorted_members(&members, &mut identified);
+        }
         let mut identified = identified.into_iter();
         for &index in missing {
             let member = &reference[index];

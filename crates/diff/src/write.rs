@@ -19,9 +19,11 @@ pub struct StoreWrite {
     pub operation: Cow<'static, str>,
     /// What was written, such as a topic or a key. It may contain identifiers.
     pub target: String,
-    /// The entry inside `target`. It is compared verbatim. The order of writes counts if source, target
-    /// and key are equal.
+    /// The entry inside `target`. It is compared verbatim.
     pub key: Option<Bytes>,
+    /// The order of writes counts if their source, target, key and this number are equal. It stands
+    /// for a partition or an email's recipients, and is not compared itself.
+    pub order_group: u64,
     /// The other parts by name, such as `headers` and `value`. A write without any changed nothing,
     /// and is not compared.
     pub parts: Vec<(Cow<'static, str>, WriteValue)>,
@@ -101,6 +103,7 @@ impl StoreWrite {
             operation: "exit".into(),
             target: "process".into(),
             key: None,
+            order_group: 0,
             parts: vec![("status".into(), WriteValue::Null)],
             is_no_op: false,
         }

@@ -6,12 +6,18 @@ use rcgen::{
 };
 use serde::{Deserialize, Serialize};
 
-/// A root that is generated for one sandbox. Its key exists only in memory.
+/// A root that is generated for one or more sandboxes. Its key exists only in memory.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct CertificateAuthority {
     certificate_pem: String,
     certificate_der: Vec<u8>,
     key_pem: String,
+}
+
+impl std::fmt::Debug for CertificateAuthority {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("CertificateAuthority").finish_non_exhaustive()
+    }
 }
 
 /// A server's certificate and private key.

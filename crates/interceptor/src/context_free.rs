@@ -129,6 +129,11 @@ impl ContextFreeRecordings {
         }
     }
 
+    /// Iterates over the recordings, route by route.
+    pub fn iter(&self) -> impl Iterator<Item = &Capture> {
+        self.routes.iter().flat_map(|route| route.entries.values()).map(|entry| &*entry.0)
+    }
+
     fn find_route(&self, call: &Request) -> Option<&RouteRecordings> {
         select_route(call, self.routes.iter(), |route| &route.first_recording).first().copied()
     }

@@ -26,6 +26,19 @@ pub struct Destinations {
     pub proxies: BTreeSet<Endpoint>,
     /// The Kafka clusters.
     pub kafka_clusters: Vec<KafkaCluster>,
+    /// The mail servers.
+    pub smtp_servers: Vec<SmtpServer>,
+}
+
+/// One address of a mail server for which the server stands in.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SmtpServer {
+    /// Its name in the configuration.
+    pub name: String,
+    /// The address.
+    pub endpoint: Endpoint,
+    /// Whether a connection starts with TLS.
+    pub has_implicit_tls: bool,
 }
 
 /// A Kafka cluster for which the server stands in.
@@ -37,7 +50,9 @@ pub struct KafkaCluster {
     pub endpoints: BTreeSet<Endpoint>,
     /// The one that clients are told to use.
     pub advertised_endpoint: Endpoint,
-    /// How many partitions each topic has.
+    /// The partition count of each of production's topics.
+    pub topics: BTreeMap<String, u16>,
+    /// How many partitions every other topic has.
     pub partition_count: u8,
 }
 
@@ -54,6 +69,7 @@ impl Default for Destinations {
             origins: BTreeSet::new(),
             proxies: BTreeSet::new(),
             kafka_clusters: Vec::new(),
+            smtp_servers: Vec::new(),
         }
     }
 }
@@ -91,17 +107,24 @@ impl Destinations {
         contains_endpoint(&self.origins, endpoint)
     }
 
+    pub(crate) fn find_smtp_server(&self, endpoint: &Endpoint) -> Option<&SmtpServer> {
+        self.smtp_servers.iter().find(|server| is_same_endpoint(&server.endpoint, endpoint))
+    }
+
     pub(crate) fn is_proxy(&self, endpoint: &Endpoint) -> bool {
         contains_endpoint(&self.proxies, endpoint)
     }
 }
 
 /// Treats `localhost` and the loopback addresses as one host.
-fn contains_endpoint(endpoints: &BTreeSet<Endpoint>, endpoint: &Endpoint) -> bool {
+fn is_same_endpoint(left: &Endpoint, right: &Endpoint) -> bool {
     let is_loopback = |host: &str| ["localhost", "127.0.0.1", "::1"].contains(&host);
-    endpoints.contains(endpoint)
-        || is_loopback(&endpoint.host)
-            && endpoints.iter().any(|other| other.port == endpoint.port && is_loopback(&other.host))
+    left.port == right.port
+        && (left.host == right.host || is_loopback(&left.host) && is_loopback(&right.host))
+}
+
+fn contains_endpoint(endpoints: &BTreeSet<Endpoint>, endpoint: &Endpoint) -> bool {
+    endpoints.iter().any(|other| is_same_endpoint(other, endpoint))
 }
 
 /// The most recent undeclared hostnames that a sandbox looked up.

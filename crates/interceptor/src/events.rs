@@ -12,7 +12,7 @@ use shadowtee_kafka::Message;
 
 use crate::channel::{Inbox, Receiver, Sender, open_channel};
 use crate::protocol::{Reply, ServerMessage, WireContext};
-use crate::{Refusal, RefusalReason, UndeclaredNames};
+use crate::{Email, Refusal, RefusalReason, UndeclaredNames};
 
 /// Something that a sandboxed process tried. The event is written to the worker's socket before the
 /// process gets any answer.
@@ -27,6 +27,8 @@ pub enum InterceptorEvent {
         /// The request that caused the call, if the call carried one in its baggage.
         context: Option<CallContext>,
     },
+    /// A call that the telemetry stub with this URL answered.
+    TelemetrySent(String),
     /// A client stayed connected after a partial response that production's client had closed, and so
     /// may be waiting for the rest of the body.
     BodyAwaited {
@@ -56,6 +58,8 @@ pub enum InterceptorEvent {
         /// The messages of one request or transaction.
         messages: Vec<Message>,
     },
+    /// An email that the SMTP sink has accepted.
+    EmailSent(Email),
 }
 
 /// A call that waits for an answer.
@@ -77,11 +81,19 @@ pub struct PendingCall {
 pub struct Responder {
     call_id: u64,
     replies: Option<Arc<Replies>>,
+    head_delay: Duration,
     body_duration: Duration,
 }
 
 impl Responder {
-    /// Makes [`Self::answer`] spread the body of a complete response over `body_duration`.
+    /// Makes the server hold the answer of [`Self::answer`] for `head_delay` on its own clock, during
+    /// which the sandbox can be idle.
+    pub fn set_head_delay(&mut self, head_delay: Duration) {
+        self.head_delay = head_delay;
+    }
+
+    /// Makes [`Self::answer`] spread the body of a complete response over `body_duration`, with its recorded pause
+    /// if that is no longer.
     pub fn set_body_duration(&mut self, body_duration: Duration) {
         self.body_duration = body_duration;
     }
@@ -99,6 +111,7 @@ impl Responder {
             recording_id,
             outcome,
             latency: recorded_latency,
+            head_delay: self.head_delay,
             body_duration: self.body_duration,
         });
     }
@@ -191,6 +204,7 @@ impl InterceptorEvents {
                     let responder = Responder {
                         call_id,
                         replies: Some(self.replies.clone()),
+                        head_delay: Duration::ZERO,
                         body_duration: Duration::ZERO,
                     };
                     let context = to_context(context);
@@ -216,10 +230,12 @@ impl InterceptorEvents {
                 ServerMessage::PacketRefused(destination) => {
                     InterceptorEvent::PacketRefused(destination)
                 }
+                ServerMessage::TelemetrySent(url) => InterceptorEvent::TelemetrySent(url),
                 ServerMessage::KafkaConnected => InterceptorEvent::KafkaConnected,
                 ServerMessage::Published { cluster, messages } => {
                     InterceptorEvent::Published { cluster, messages }
                 }
+                ServerMessage::EmailSent(email) => InterceptorEvent::EmailSent(email),
                 ServerMessage::NameAssigned(name) => {
                     self.undeclared_names.lock().assign_address(name);
                     continue;

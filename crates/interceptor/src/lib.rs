@@ -20,9 +20,9 @@ mod similarity;
 pub use authority::{CertificateAuthority, ServerCertificate};
 pub use context_free::ContextFreeRecordings;
 pub use destinations::{
-    DECLARED_NETWORK, Destinations, KafkaCluster, UNDECLARED_NETWORK, UndeclaredNames,
+    DECLARED_NETWORK, Destinations, KafkaCluster, SmtpServer, UNDECLARED_NETWORK, UndeclaredNames,
 };
 pub use events::{EventBacklog, InterceptorEvent, InterceptorEvents, PendingCall, Responder};
 pub use matching::{find_recording, has_same_route, select_route};
-pub use protocol::{Refusal, RefusalReason, format_packet_destination};
+pub use protocol::{Email, Refusal, RefusalReason, format_packet_destination};
 pub use similarity::{FeatureCache, Features, Similarity};

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{CallContext, CaptureId, Outcome, Request, Slot, define_reasons};
 use shadowtee_config::Endpoint;
@@ -24,7 +25,28 @@ define_reasons! {
         InvalidKafkaRequest = "invalid_kafka_request",
         /// The Kafka request exceeds 16 MiB, or its decompressed messages or the open transactions exceed 64 MiB.
         KafkaRequestTooLarge = "kafka_request_too_large",
+        /// The SMTP sink got an unknown command or a line over 16 KiB; if the client starts with TLS, add the port to `implicit_tls_ports`.
+        InvalidSmtpCommand = "invalid_smtp_command",
+        /// The email exceeds 32 MiB, or the bodies in flight exceed 256 MiB.
+        EmailTooLarge = "email_too_large",
     }
+}
+
+/// An email that the SMTP sink has accepted.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Email {
+    /// The name in `egress.smtp`.
+    pub server_name: String,
+    /// The address of `MAIL FROM`.
+    pub sender: String,
+    /// The addresses of `RCPT TO`.
+    pub recipients: Vec<String>,
+    /// Whether the connection had TLS.
+    pub is_encrypted: bool,
+    /// Whether the client completed `AUTH`.
+    pub is_authenticated: bool,
+    /// The headers and the body.
+    pub content: Bytes,
 }
 
 /// A call, connection or lookup that the server refused without asking the worker.
@@ -51,6 +73,7 @@ pub(crate) type WireContext = Option<(CaptureId, Slot)>;
 pub(crate) enum ServerMessage {
     Call { call_id: u64, request: Request, context: WireContext, is_open: bool },
     Stubbed { request: Request, context: WireContext },
+    TelemetrySent(String),
     Refused { destination: String, reason: RefusalReason, call: Option<(Request, WireContext)> },
     BodyAwaited { recording_id: CaptureId, context: WireContext },
     TimeoutUnexpired { recording_id: CaptureId, context: WireContext },
@@ -58,12 +81,19 @@ pub(crate) enum ServerMessage {
     NameAssigned(String),
     KafkaConnected,
     Published { cluster: String, messages: Vec<Message> },
+    EmailSent(Email),
 }
 
 /// `O` is a reference when encoding and an [`Outcome`] when decoding.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Reply<O = Outcome> {
-    Recorded { recording_id: CaptureId, outcome: O, latency: Duration, body_duration: Duration },
+    Recorded {
+        recording_id: CaptureId,
+        outcome: O,
+        latency: Duration,
+        head_delay: Duration,
+        body_duration: Duration,
+    },
     Refused(RefusalReason),
 }
 

@@ -8,7 +8,7 @@ mod support;
 use std::time::{Duration, Instant};
 
 use kafka_protocol::records::Record;
-use shadowtee_kafka::Broker;
+use shadowtee_kafka::{Broker, Topics};
 
 use crate::support::*;
 
@@ -40,7 +40,7 @@ fn main() {
             let batch =
                 encode_batch(&records, compression, |input| compress_bytes(input, compression));
             let frame = encode_request(&build_produce_request(batch), 9);
-            let mut broker = Broker::new("kafka.test", 9092, 1);
+            let mut broker = Broker::new("kafka.test", 9092, Topics::new([].into(), 1));
             let mut times = [(); REPETITION_COUNT].map(|()| {
                 let (start, mut request_count) = (Instant::now(), 0);
                 while start.elapsed() < MEASUREMENT_TIME {

@@ -9,7 +9,7 @@ use crate::{Message, RequestError};
 
 const BATCH_HEADER_BYTES: usize = 61;
 /// What a message or a header counts against the limit, besides its content.
-const ITEM_OVERHEAD_BYTES: usize = 128;
+pub(crate) const ITEM_OVERHEAD_BYTES: usize = 128;
 
 pub(crate) struct Batch {
     pub header: BatchDecodeInfo,
@@ -18,9 +18,10 @@ pub(crate) struct Batch {
     pub byte_count: usize,
 }
 
-/// Decodes the one batch in `bytes`, and subtracts its size from `available_bytes`.
+/// Decodes the one batch in `bytes`, and subtracts its size from `available_bytes`. Each message gets
+/// the topic and the partition of `template`.
 pub(crate) fn decode_batch(
-    topic: &str,
+    template: &Message,
     bytes: &Bytes,
     available_bytes: &mut usize,
 ) -> Result<Batch, RequestError> {
@@ -36,13 +37,21 @@ pub(crate) fn decode_batch(
     let records = decompress_records(records, header.compression, initial_bytes)?;
     let mut reader = RecordReader { bytes: records, available_bytes: initial_bytes };
     reader.reserve_bytes(reader.bytes.len())?;
-    let messages = (0..header.record_count).map(|_| reader.read_message(topic));
+    let messages = (0..header.record_count).map(|_| reader.read_message(template));
     let messages = messages.collect::<Result<_, _>>()?;
     if !reader.bytes.is_empty() {
         return Err(RequestError::Malformed);
     }
     *available_bytes = reader.available_bytes;
     Ok(Batch { header, messages, byte_count: initial_bytes - reader.available_bytes })
+}
+
+pub(crate) fn reserve_bytes(
+    available_bytes: &mut usize,
+    byte_count: usize,
+) -> Result<(), RequestError> {
+    *available_bytes = available_bytes.checked_sub(byte_count).ok_or(RequestError::TooLarge)?;
+    Ok(())
 }
 
 struct RecordReader {
@@ -52,9 +61,7 @@ struct RecordReader {
 
 impl RecordReader {
     fn reserve_bytes(&mut self, byte_count: usize) -> Result<(), RequestError> {
-        self.available_bytes =
-            self.available_bytes.checked_sub(byte_count).ok_or(RequestError::TooLarge)?;
-        Ok(())
+        reserve_bytes(&mut self.available_bytes, byte_count)
     }
 
     /// Reads a zigzag varint.
@@ -83,8 +90,8 @@ impl RecordReader {
         Ok(self.read_length()?.map(|length| self.bytes.split_to(length)))
     }
 
-    fn read_message(&mut self, topic: &str) -> Result<Message, RequestError> {
-        self.reserve_bytes(ITEM_OVERHEAD_BYTES + topic.len())?;
+    fn read_message(&mut self, template: &Message) -> Result<Message, RequestError> {
+        self.reserve_bytes(ITEM_OVERHEAD_BYTES + template.topic.len())?;
         let length = self.read_length()?.ok_or(RequestError::Malformed)?;
         let following_length = self.bytes.len() - length;
         // The attributes, the timestamp and the offset are not compared.
@@ -100,6 +107,6 @@ impl RecordReader {
         if self.bytes.len() != following_length {
             return Err(RequestError::Malformed);
         }
-        Ok(Message { topic: topic.into(), key, headers, value })
+        Ok(Message { key, headers, value, ..template.clone() })
     }
 }

@@ -1,6 +1,5 @@
 //! Decodes each request, and answers those about the cluster and those of producers.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -8,60 +7,56 @@ use bytes::{Buf, Bytes};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::add_partitions_to_txn_response::*;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
-use kafka_protocol::messages::create_topics_response::CreatableTopicResult;
-use kafka_protocol::messages::metadata_response::*;
+use kafka_protocol::messages::find_coordinator_response::Coordinator;
+use kafka_protocol::messages::metadata_response::MetadataResponseBroker;
 use kafka_protocol::messages::produce_response::*;
 use kafka_protocol::messages::*;
-use kafka_protocol::protocol::{
-    Decodable, Encodable, HeaderVersion, StrBytes, decode_request_header_from_buffer,
-};
+use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, StrBytes};
 
 use crate::batch::decode_batch;
 use crate::producers::Producers;
-use crate::{MAX_FRAME_BYTES, MAX_MESSAGE_BYTES, Reply, RequestError, consumers};
+use crate::topics::check_topic_name;
+use crate::{
+    MAX_FRAME_BYTES, MAX_MESSAGE_BYTES, Message, Reply, RequestError, Topics, consumers, legacy,
+};
 
-/// The versions end before those that name a topic by its ID, or batch several groups or transactions.
-/// librdkafka compresses only if Produce starts at 0, although it sends at least version 3.
+/// The versions end before those that name a topic by its ID, that only brokers send, or that belong to
+/// the transaction protocol of KIP-890.
 const API_VERSIONS: &[(ApiKey, RangeInclusive<i16>)] = &[
-    (ApiKey::Produce, 0..=9),
+    (ApiKey::Produce, 0..=11),
     (ApiKey::Fetch, 4..=12),
-    (ApiKey::ListOffsets, 1..=7),
-    (ApiKey::Metadata, 0..=11),
-    (ApiKey::OffsetCommit, 2..=8),
-    (ApiKey::OffsetFetch, 1..=7),
-    (ApiKey::FindCoordinator, 0..=3),
-    (ApiKey::JoinGroup, 0..=7),
+    (ApiKey::ListOffsets, 1..=9),
+    (ApiKey::Metadata, 0..=12),
+    (ApiKey::OffsetCommit, 2..=9),
+    (ApiKey::OffsetFetch, 1..=9),
+    (ApiKey::FindCoordinator, 0..=6),
+    (ApiKey::JoinGroup, 0..=9),
     (ApiKey::Heartbeat, 0..=4),
-    (ApiKey::LeaveGroup, 0..=4),
+    (ApiKey::LeaveGroup, 0..=5),
     (ApiKey::SyncGroup, 0..=5),
     (ApiKey::SaslHandshake, 0..=1),
-    (ApiKey::ApiVersions, 0..=3),
+    (ApiKey::ApiVersions, 0..=4),
     (ApiKey::CreateTopics, 2..=7),
-    (ApiKey::InitProducerId, 0..=4),
+    (ApiKey::InitProducerId, 0..=5),
     (ApiKey::AddPartitionsToTxn, 0..=3),
-    (ApiKey::AddOffsetsToTxn, 0..=3),
-    (ApiKey::EndTxn, 0..=3),
-    (ApiKey::TxnOffsetCommit, 0..=3),
+    (ApiKey::AddOffsetsToTxn, 0..=4),
+    (ApiKey::EndTxn, 0..=4),
+    (ApiKey::TxnOffsetCommit, 0..=4),
     (ApiKey::SaslAuthenticate, 0..=2),
+    (ApiKey::CreatePartitions, 0..=3),
 ];
 /// Any credentials are accepted. A SCRAM client would verify that the broker knows its password.
 const SASL_MECHANISMS: [&str; 2] = ["PLAIN", "OAUTHBEARER"];
 /// The limit on a frame that is not a Produce request.
 const MAX_CONTROL_FRAME_BYTES: usize = 1 << 20;
-/// Further topics work, but a request for all topics does not list them.
-const MAX_LISTED_TOPIC_COUNT: usize = 1024;
-/// The limit on the partitions in one Metadata response, which has those of every listed topic.
-const MAX_DESCRIBED_PARTITION_COUNT: usize = MAX_LISTED_TOPIC_COUNT * 256;
-const MAX_TOPIC_NAME_BYTES: usize = 249;
 const MAX_FETCH_DELAY: Duration = Duration::from_secs(5);
-const NODE_ID: BrokerId = BrokerId(1);
+pub(crate) const NODE_ID: BrokerId = BrokerId(1);
 
 /// A cluster of one broker. All of its connections share it.
 pub struct Broker {
     host: StrBytes,
     port: u16,
-    partition_count: u8,
-    topics: BTreeSet<String>,
+    topics: Topics,
     producers: Producers,
 }
 
@@ -89,25 +84,29 @@ impl RequestFrame {
         &self,
         response: &Response,
     ) -> Result<Bytes, RequestError> {
+        let header_version = Response::header_version(self.version);
+        self.encode_frame(header_version, |frame| response.encode(frame, self.version).is_ok())
+    }
+
+    /// `encode_body` returns whether it has succeeded.
+    fn encode_frame(
+        &self,
+        header_version: i16,
+        encode_body: impl FnOnce(&mut Vec<u8>) -> bool,
+    ) -> Result<Bytes, RequestError> {
         let mut frame = vec![0; size_of::<u32>()];
         let header = ResponseHeader::default().with_correlation_id(self.correlation_id);
-        (header.encode(&mut frame, Response::header_version(self.version)))
-            .and_then(|()| response.encode(&mut frame, self.version))
-            .or(Err(RequestError::Malformed))?;
+        if header.encode(&mut frame, header_version).is_err() || !encode_body(&mut frame) {
+            return Err(RequestError::Malformed);
+        }
         let length = (frame.len() - size_of::<u32>()) as u32;
         frame[..size_of::<u32>()].copy_from_slice(&length.to_be_bytes());
         Ok(frame.into())
     }
 }
 
-fn get_error_code<T>(result: &Result<T, ResponseError>) -> i16 {
+pub(crate) fn get_error_code<T>(result: &Result<T, ResponseError>) -> i16 {
     result.as_ref().err().map_or(0, ResponseError::code)
-}
-
-fn check_topic_name(name: &str) -> Result<(), ResponseError> {
-    let is_valid = (1..=MAX_TOPIC_NAME_BYTES).contains(&name.len())
-        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
-    is_valid.then_some(()).ok_or(ResponseError::InvalidTopicException)
 }
 
 fn list_api_versions() -> ApiVersionsResponse {
@@ -131,10 +130,9 @@ fn select_mechanism(request: SaslHandshakeRequest, reply: &mut Reply) -> SaslHan
 }
 
 impl Broker {
-    /// Clients are told to connect to `host` and `port`. Every topic has `partition_count` partitions.
-    pub fn new(host: &str, port: u16, partition_count: u8) -> Self {
-        let (topics, producers) = Default::default();
-        Self { host: host.to_owned().into(), port, partition_count, topics, producers }
+    /// Clients are told to connect to `host` and `port`.
+    pub fn new(host: &str, port: u16, topics: Topics) -> Self {
+        Self { host: host.to_owned().into(), port, topics, producers: Producers::default() }
     }
 
     /// Handles a frame without its length. After an error, the connection must be closed.
@@ -150,7 +148,7 @@ impl Broker {
             let frame = frame.encode_response(&list_api_versions().with_error_code(code))?;
             return Ok(Reply { frame, ..Reply::default() });
         }
-        if !versions.contains(&version) || version < key.valid_versions().min {
+        if !versions.contains(&version) {
             return Err(RequestError::Unsupported);
         }
         let max_bytes =
@@ -158,7 +156,8 @@ impl Broker {
         if bytes.len() > max_bytes {
             return Err(RequestError::TooLarge);
         }
-        decode_request_header_from_buffer(&mut bytes).or(Err(RequestError::Malformed))?;
+        let header_version = key.request_header_version(version);
+        RequestHeader::decode(&mut bytes, header_version).or(Err(RequestError::Malformed))?;
         self.dispatch_request(key, RequestFrame { version, correlation_id, body: bytes })
     }
 
@@ -169,29 +168,25 @@ impl Broker {
     ) -> Result<Reply, RequestError> {
         let version = frame.version;
         match key {
-            ApiKey::Produce => {
-                let mut is_acknowledged = true;
-                let reply = frame.answer(|request: ProduceRequest, reply| {
-                    is_acknowledged = request.acks != 0;
-                    self.produce_messages(request, reply)
-                })?;
-                Ok(if is_acknowledged { reply } else { Reply { frame: Bytes::new(), ..reply } })
-            }
+            ApiKey::Produce => self.handle_produce(frame),
             ApiKey::Metadata => {
-                frame.answer(|request, reply| self.describe_topics(request, version, reply))
+                frame.answer(|request, reply| self.describe_cluster(request, version, reply))
             }
             ApiKey::ApiVersions => frame.answer(|_: ApiVersionsRequest, _| list_api_versions()),
-            ApiKey::SaslHandshake => frame.answer(select_mechanism),
+            ApiKey::SaslHandshake => {
+                let reply = frame.answer(select_mechanism)?;
+                Ok(Reply { is_token_next: version == 0 && reply.refusal.is_none(), ..reply })
+            }
             ApiKey::SaslAuthenticate => {
                 frame.answer(|_: SaslAuthenticateRequest, _| SaslAuthenticateResponse::default())
             }
-            ApiKey::CreateTopics => frame.answer(|request, _| self.create_topics(request)),
-            ApiKey::FindCoordinator => frame.answer(|_: FindCoordinatorRequest, _| {
-                FindCoordinatorResponse::default()
-                    .with_node_id(NODE_ID)
-                    .with_host(self.host.clone())
-                    .with_port(self.port.into())
-            }),
+            ApiKey::CreateTopics => frame.answer(|request, _| self.topics.create_topics(request)),
+            ApiKey::CreatePartitions => {
+                frame.answer(|request, _| self.topics.create_partitions(request))
+            }
+            ApiKey::FindCoordinator => {
+                frame.answer(|request, _| self.find_coordinator(request, version))
+            }
             ApiKey::InitProducerId => frame.answer(|request: InitProducerIdRequest, _| {
                 let name = request.transactional_id.map(|name| name.to_string());
                 let (id, epoch) =
@@ -230,71 +225,67 @@ impl Broker {
             ApiKey::Heartbeat => {
                 frame.answer(|_: HeartbeatRequest, _| HeartbeatResponse::default())
             }
-            ApiKey::LeaveGroup => {
-                frame.answer(|_: LeaveGroupRequest, _| LeaveGroupResponse::default())
-            }
+            ApiKey::LeaveGroup => frame.answer(|request, _| consumers::leave_group(request)),
             _ => Err(RequestError::Unsupported),
         }
     }
 
-    fn add_topic(&mut self, name: &str) -> Result<(), ResponseError> {
-        check_topic_name(name)?;
-        if self.topics.len() < MAX_LISTED_TOPIC_COUNT {
-            self.topics.insert(name.into());
+    fn handle_produce(&mut self, mut frame: RequestFrame) -> Result<Reply, RequestError> {
+        let (version, mut reply) = (frame.version, Reply::default());
+        let is_legacy = version < legacy::FIRST_BATCH_VERSION;
+        let request = match is_legacy {
+            true => legacy::decode_request(&frame.body)?,
+            false => {
+                ProduceRequest::decode(&mut frame.body, version).or(Err(RequestError::Malformed))?
+            }
+        };
+        let is_acknowledged = request.acks != 0;
+        let response = self.produce_messages(request, &mut reply);
+        reply.frame = match (is_acknowledged, is_legacy) {
+            (false, _) => Bytes::new(),
+            (true, false) => frame.encode_response(&response)?,
+            (true, true) => frame.encode_frame(0, |output| {
+                legacy::encode_response(&response, version, output);
+                true
+            })?,
+        };
+        Ok(reply)
+    }
+
+    fn find_coordinator(
+        &self,
+        request: FindCoordinatorRequest,
+        version: i16,
+    ) -> FindCoordinatorResponse {
+        let (response, port) = (FindCoordinatorResponse::default(), self.port.into());
+        if version < 4 {
+            return response.with_node_id(NODE_ID).with_host(self.host.clone()).with_port(port);
         }
-        Ok(())
+        let coordinator = Coordinator::default()
+            .with_node_id(NODE_ID)
+            .with_host(self.host.clone())
+            .with_port(port);
+        let keys = request.coordinator_keys.into_iter();
+        response.with_coordinators(keys.map(|key| coordinator.clone().with_key(key)).collect())
     }
 
-    fn create_topics(&mut self, request: CreateTopicsRequest) -> CreateTopicsResponse {
-        let topics = request.topics.into_iter().map(|topic| {
-            CreatableTopicResult::default()
-                .with_error_code(get_error_code(&self.add_topic(&topic.name)))
-                .with_error_message(None)
-                .with_name(topic.name)
-        });
-        CreateTopicsResponse::default().with_topics(topics.collect())
-    }
-
-    fn describe_topics(
+    fn describe_cluster(
         &mut self,
         request: MetadataRequest,
         version: i16,
         reply: &mut Reply,
     ) -> MetadataResponse {
-        // Version 0 asks for all topics with an empty list, and later ones with none.
-        let mut names: Vec<TopicName> = match request
-            .topics
-            .filter(|list| version > 0 || !list.is_empty())
-        {
-            Some(topics) => topics.into_iter().filter_map(|topic| topic.name).collect(),
-            None => self.topics.iter().map(|name| StrBytes::from(name.clone()).into()).collect(),
-        };
-        if names.len() * usize::from(self.partition_count) > MAX_DESCRIBED_PARTITION_COUNT {
-            (names, reply.refusal) = (Vec::new(), Some(RequestError::TooLarge));
-        }
-        let partitions = Vec::from_iter((0..self.partition_count).map(|index| {
-            MetadataResponsePartition::default()
-                .with_partition_index(index.into())
-                .with_leader_id(NODE_ID)
-                .with_replica_nodes(vec![NODE_ID])
-                .with_isr_nodes(vec![NODE_ID])
-        }));
+        let topics = self.topics.describe_topics(request, version);
+        reply.refusal = topics.as_ref().err().copied();
         let broker = MetadataResponseBroker::default()
             .with_node_id(NODE_ID)
             .with_host(self.host.clone())
             .with_port(self.port.into());
-        let topics = names.into_iter().map(|name| {
-            let result = self.add_topic(&name);
-            MetadataResponseTopic::default()
-                .with_name(Some(name))
-                .with_error_code(get_error_code(&result))
-                .with_partitions(result.map_or(Vec::new(), |()| partitions.clone()))
-        });
         MetadataResponse::default()
             .with_brokers(vec![broker])
             .with_cluster_id(Some("shadowtee".into()))
             .with_controller_id(NODE_ID)
-            .with_topics(topics.collect())
+            .with_topics(topics.unwrap_or_default())
     }
 
     fn add_partitions(&self, request: AddPartitionsToTxnRequest) -> AddPartitionsToTxnResponse {
@@ -318,14 +309,27 @@ impl Broker {
         let mut available_bytes = MAX_MESSAGE_BYTES;
         let mut append_batch = |topic: &str, index: i32, records: Bytes| {
             check_topic_name(topic)?;
-            let batch = decode_batch(topic, &records, &mut available_bytes).map_err(|error| {
+            let template = Message { topic: topic.into(), partition: index, ..Message::default() };
+            let mut to_response_error = |error| {
                 reply.refusal.get_or_insert(error);
                 // Producers do not retry after either code.
                 match error {
                     RequestError::TooLarge => ResponseError::RecordListTooLarge,
                     _ => ResponseError::InvalidRecord,
                 }
-            })?;
+            };
+            if legacy::is_message_set(&records) {
+                // As for a batch, a failure leaves no budget.
+                let mut remaining_bytes = std::mem::take(&mut available_bytes);
+                let messages =
+                    legacy::decode_message_set(&template, records, false, &mut remaining_bytes);
+                let messages = messages.map_err(&mut to_response_error)?;
+                reply.messages.extend(messages);
+                available_bytes = remaining_bytes;
+                return Ok(());
+            }
+            let batch = decode_batch(&template, &records, &mut available_bytes)
+                .map_err(to_response_error)?;
             let result = self.producers.append_batch((topic, index), batch);
             if matches!(result, Err(ResponseError::RecordListTooLarge)) {
                 reply.refusal = Some(RequestError::TooLarge);

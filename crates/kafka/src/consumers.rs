@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::join_group_response::JoinGroupResponseMember;
+use kafka_protocol::messages::leave_group_response::MemberResponse;
 use kafka_protocol::messages::list_offsets_response::*;
 use kafka_protocol::messages::offset_commit_response::*;
 use kafka_protocol::messages::offset_fetch_response::*;
@@ -32,6 +33,15 @@ pub(crate) fn sync_group(request: SyncGroupRequest) -> SyncGroupResponse {
         .with_protocol_type(request.protocol_type)
         .with_protocol_name(request.protocol_name)
         .with_assignment(request.assignments.into_iter().next().unwrap_or_default().assignment)
+}
+
+pub(crate) fn leave_group(request: LeaveGroupRequest) -> LeaveGroupResponse {
+    let members = request.members.into_iter().map(|member| {
+        MemberResponse::default()
+            .with_member_id(member.member_id)
+            .with_group_instance_id(member.group_instance_id)
+    });
+    LeaveGroupResponse::default().with_members(members.collect())
 }
 
 /// Ends each partition at the consumer's own position, so that no offset is out of range.
@@ -78,7 +88,23 @@ pub(crate) fn fetch_offsets(request: OffsetFetchRequest) -> OffsetFetchResponse 
             .with_name(topic.name)
             .with_partitions(partitions.collect())
     });
-    OffsetFetchResponse::default().with_topics(topics.collect())
+    // From version 8 on, a request has several groups instead.
+    let groups = request.groups.into_iter().map(|group| {
+        let topics = group.topics.into_iter().flatten().map(|topic| {
+            let partitions = topic.partition_indexes.iter().map(|&index| {
+                OffsetFetchResponsePartitions::default()
+                    .with_partition_index(index)
+                    .with_committed_offset(NO_OFFSET)
+            });
+            OffsetFetchResponseTopics::default()
+                .with_name(topic.name)
+                .with_partitions(partitions.collect())
+        });
+        OffsetFetchResponseGroup::default()
+            .with_group_id(group.group_id)
+            .with_topics(topics.collect())
+    });
+    OffsetFetchResponse::default().with_topics(topics.collect()).with_groups(groups.collect())
 }
 
 pub(crate) fn commit_offsets(request: OffsetCommitRequest) -> OffsetCommitResponse {

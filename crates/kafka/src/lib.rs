@@ -7,7 +7,9 @@ mod batch;
 mod broker;
 mod compression;
 mod consumers;
+mod legacy;
 mod producers;
+mod topics;
 
 use std::time::Duration;
 
@@ -15,6 +17,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::broker::Broker;
+pub use self::topics::Topics;
 
 /// The longest request frame, without its length.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
@@ -26,6 +29,8 @@ pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 pub struct Message {
     /// The topic's name.
     pub topic: String,
+    /// The partition that the producer chose.
+    pub partition: i32,
     /// The key.
     pub key: Option<Bytes>,
     /// The headers in order. A name may repeat.
@@ -59,4 +64,14 @@ pub struct Reply {
     pub messages: Vec<Message>,
     /// Set if the response refuses the request or a part of it.
     pub refusal: Option<RequestError>,
+    /// Whether the connection's next frame is a SASL token instead of a request, as it is after version 0
+    /// of SaslHandshake. [`Reply::accept_token`] answers that frame.
+    pub is_token_next: bool,
+}
+
+impl Reply {
+    /// Returns the reply to any SASL token: an empty frame, which ends a successful authentication.
+    pub fn accept_token() -> Self {
+        Self { frame: Bytes::from_static(&[0; size_of::<u32>()]), ..Self::default() }
+    }
 }

@@ -17,10 +17,15 @@ pub(crate) fn load<T: DeserializeOwned>(path: &Path, max_version: u8) -> Option<
     is_valid.then(|| Some(decode_versioned(max_version, content).ok()?.0))?
 }
 
-/// Replaces the file atomically.
-pub(crate) async fn save(path: &Path, version: u8, value: &impl Serialize) -> io::Result<()> {
+pub(crate) fn encode(version: u8, value: &impl Serialize) -> Vec<u8> {
     let mut bytes = encode_versioned(version, value, 8);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    bytes
+}
+
+/// Replaces the file atomically.
+pub(crate) async fn save(path: &Path, version: u8, value: &impl Serialize) -> io::Result<()> {
+    let bytes = encode(version, value);
     let temporary_path = path.with_extension("new");
     tokio::fs::write(&temporary_path, bytes).await?;
     tokio::fs::rename(&temporary_path, path).await

@@ -13,9 +13,8 @@ use crate::{ActiveDictionary, ExitReport, PartitionId, RetiredProducers, TimeRan
 
 /// The first byte of an entry, which continues with a postcard-encoded [`Command`] and a batch.
 /// From version 2, a commit's summary has a version of its own. Version 3 adds splits and tiering,
-/// and an append is followed by [`AppendHeader::last_split_time`]. A version is the
-/// [release version](shadowtee_rpc::RELEASE_VERSION) that introduced it.
-const ENTRY_VERSION: u8 = 3;
+/// and an append is followed by [`AppendHeader::last_split_time`]. Version 4 adds the kill switch.
+const ENTRY_VERSION: u8 = 4;
 
 /// A change to a shard. It carries every time and setting that it depends on, so replicas with
 /// different clocks or configurations still agree.
@@ -27,7 +26,7 @@ pub(crate) enum Command {
     Commit(Box<EncodedCommit>),
     Manage(Management),
     Purge(Purge),
-    /// Without content, it only lowers the expiry of a stored dictionary. Earlier builds ignore that.
+    /// Without content, it only lowers the expiry of a stored dictionary.
     AddDictionary(ActiveDictionary, Bytes),
     /// Removes the dictionaries that expired at or before this timestamp.
     PurgeDictionaries(Timestamp),
@@ -114,29 +113,13 @@ pub(crate) fn decode_versioned<'a, T: Deserialize<'a>>(
 }
 
 impl Command {
-    /// Returns the earliest entry version that can hold this command.
-    pub fn get_version(&self) -> u8 {
-        match self {
-            Self::Append(header) if header.last_split_time > Timestamp(0) => 3,
-            Self::Split(_) | Self::Tier(_) => 3,
-            Self::Commit(_) | Self::ReportExit(_) => 2,
-            Self::Append(_)
-            | Self::Tick(_)
-            | Self::Manage(_)
-            | Self::Purge(_)
-            | Self::AddDictionary(..)
-            | Self::PurgeDictionaries(_)
-            | Self::Retire(_) => 1,
-        }
-    }
-
     /// Encodes an entry. `batch` is empty unless the command is an append.
     pub fn encode(&self, batch: &[u8]) -> Bytes {
-        let mut entry = match (self, self.get_version()) {
-            (Self::Append(header), version @ 2..) => {
-                encode_versioned(version, &(self, header.last_split_time), batch.len())
+        let mut entry = match self {
+            Self::Append(header) => {
+                encode_versioned(ENTRY_VERSION, &(self, header.last_split_time), batch.len())
             }
-            (_, version) => encode_versioned(version, self, batch.len()),
+            _ => encode_versioned(ENTRY_VERSION, self, batch.len()),
         };
         entry.extend_from_slice(batch);
         entry.into()

@@ -23,6 +23,14 @@ pub struct SessionGap {
     pub session: SessionId,
 }
 
+impl SessionGap {
+    /// Returns the `session` of the gaps that mark each replacement of the cookie of `session`. Such a
+    /// marker has the timestamp of the capture that replaced the cookie, and affects no request.
+    pub fn derive_rotation_marker(session: SessionId) -> SessionId {
+        SessionId(session.0.map(|byte| !byte))
+    }
+}
+
 /// The periods in which any session of a shard may lack a request. They are final up to the closed
 /// timestamp.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

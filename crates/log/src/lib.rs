@@ -9,6 +9,7 @@ mod client;
 mod clock;
 mod command;
 mod drops;
+mod files;
 mod gap;
 mod history;
 mod index;
@@ -26,12 +27,14 @@ mod tier;
 mod topology;
 
 pub use crate::batch::{RecordPosition, encode_gap, encode_record, iter_records};
+pub use crate::client::files::{FileChunk, FileClient};
 pub use crate::client::{
-    Chunk, FallbackReference, LogClient, LogError, Lookup, MergedReader, Reader, VerdictJoin,
-    VerdictPage,
+    AttachmentPage, AttachmentReader, Chunk, FallbackReference, LogClient, LogError, Lookup,
+    MergedReader, Outcomes, Reader, VerdictJoin, VerdictPage, VerdictScan,
 };
 pub use crate::clock::ClockEstimate;
 pub use crate::drops::{DropScope, RunDrops, ScopedDrops};
+pub use crate::files::{FILE_BLOCK_BYTES, FileError, FileInfo, FileState};
 pub use crate::gap::{RangeSet, SessionGap, ShardGaps};
 pub use crate::history::{FingerprintPeriod, ShardHistory};
 pub use crate::ledger::{
@@ -47,7 +50,9 @@ pub use crate::protocol::{
 pub use crate::run::{
     Commit, CommitOutcome, PartitionId, PartitionState, PartitionStatus, RunStatus, TimeRange,
 };
-pub use crate::server::{LogServer, ServerError, build_group_options, get_group_name};
+pub use crate::server::{
+    LogServer, ServerError, build_group_options, get_group_name, get_segment_duration,
+};
 pub use crate::status::{ActiveFingerprint, ReplicaStatus, ShardHealth, ShardStatus, TierStatus};
 pub use crate::tier::{SpanStore, StoreUse, TierError};
 pub use crate::topology::check_partition_count;

@@ -1,6 +1,5 @@
 //! The log's RPC methods and their messages.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -19,9 +18,8 @@ use crate::drops::ShardDrops;
 use crate::tier::{ObjectId, ObjectInfo};
 use crate::topology::Topology;
 use crate::{
-    ActiveFingerprint, CommitOutcome, ExitReport, PartitionId, PartitionState, ProducerActivity,
-    ProducerReport, RetiredProducers, SessionGap, ShardGaps, ShardHistory, ShardStatus, TierStatus,
-    TimeRange,
+    ActiveFingerprint, CommitOutcome, ExitReport, PartitionId, PartitionState, ProducerReport,
+    RetiredProducers, SessionGap, ShardGaps, ShardHistory, ShardStatus, TimeRange,
 };
 
 const READERS: &[Role] = &[Role::Worker, Role::Controller, Role::Admin];
@@ -53,11 +51,8 @@ pub(crate) const OFFER_TIME: Method<Option<TimeOffer>, Option<u64>> =
 /// Returns the node's wall clock, which matters only for the start of a timeline.
 pub(crate) const GET_WALL_TIME: Method<(), Timestamp> =
     Method::new("log.get_wall_time", &[Role::Log]).idempotent();
-/// The only payload is the batch. The timestamp is [`AppendHeader::last_split_time`].
-pub(crate) const APPEND: Method<WithPayloads<(ShardId, AppendHeader, Timestamp)>, AppendResponse> =
-    Method::new("log.append.2", &[Role::Agent]).idempotent();
-/// What release versions 1 and 2 have instead of [`APPEND`].
-pub(crate) const APPEND_1: Method<WithPayloads<(ShardId, AppendHeader)>, AppendReply> =
+/// The only payload is the batch.
+pub(crate) const APPEND: Method<WithPayloads<AppendRequest>, AppendResponse> =
     Method::new("log.append", &[Role::Agent]).idempotent();
 pub(crate) const REPORT_EXIT: ShardMethod<ExitReport, ()> =
     Method::new("log.report_exit", &[Role::Agent]).idempotent();
@@ -70,7 +65,7 @@ pub(crate) const LOOK_UP: ShardMethod<LookupRequest, RecordPage> =
 pub(crate) const GET_PARTITION: ShardMethod<PartitionId, Option<PartitionState>> =
     Method::new("log.get_partition", OBSERVERS).idempotent();
 pub(crate) const COMMIT: ShardMethod<EncodedCommit, CommitOutcome> =
-    Method::new("log.commit", &[Role::Worker]).idempotent();
+    Method::new("log.commit", &[Role::Worker, Role::Controller]).idempotent();
 pub(crate) const MANAGE: ShardMethod<Management, ()> =
     Method::new("log.manage", MANAGERS).idempotent();
 /// Names the producers that only other shards have heard of.
@@ -78,11 +73,10 @@ pub(crate) const EXPECT_PRODUCERS: ShardMethod<Vec<ProducerId>, ()> =
     Method::new("log.expect_producers", MANAGERS).idempotent();
 pub(crate) const RETIRE: ShardMethod<RetiredProducers, ()> =
     Method::new("log.retire", &[Role::Log]).idempotent();
-/// Answered by any node. It may lack the latest splits.
-pub(crate) const GET_KNOWN_TOPOLOGY: Method<(), Topology> =
+/// Answered by any node. It may lack the latest splits, and any other unless the flag is set.
+pub(crate) const GET_KNOWN_TOPOLOGY: Method<(), (bool, Topology)> =
     Method::new("log.get_known_topology", &Role::ALL).idempotent();
 /// Returns the group of each shard that is not only planned, once the log node runs a replica of each.
-/// It needs release version 3.
 pub const CHECK_SHARDS: Method<(), Vec<String>> =
     Method::new("log.check_shards", &[Role::Admin, Role::Log]).idempotent();
 pub(crate) const GET_TOPOLOGY: ShardMethod<(), Topology> =
@@ -99,17 +93,7 @@ pub(crate) const LIMIT_DICTIONARIES: ShardMethod<Vec<ActiveDictionary>, Vec<Acti
     Method::new("log.limit_dictionaries", &[Role::Log]).idempotent();
 pub(crate) const ACTIVATE: ShardMethod<Option<Bytes>, ()> =
     Method::new("log.activate", &[Role::Log]).idempotent();
-pub(crate) const GET_STATUS: ShardMethod<
-    (),
-    (ShardStatus, BTreeMap<ProducerId, ProducerActivity>, Topology, TierStatus),
-> = Method::new("log.get_status.3", STATUS_READERS).idempotent();
-/// What release version 2 has instead of [`GET_STATUS`].
-pub(crate) const GET_STATUS_2: ShardMethod<
-    (),
-    (ShardStatus, BTreeMap<ProducerId, ProducerActivity>),
-> = Method::new("log.get_status.2", STATUS_READERS).idempotent();
-/// What release version 1 has instead of [`GET_STATUS`].
-pub(crate) const GET_STATUS_1: ShardMethod<(), ShardStatus> =
+pub(crate) const GET_STATUS: ShardMethod<(), (ShardStatus, Topology)> =
     Method::new("log.get_status", STATUS_READERS).idempotent();
 pub(crate) const GET_SUMMARY: ShardMethod<RunId, Option<RunSummary>> =
     Method::new("log.get_summary", OBSERVERS).idempotent();
@@ -120,12 +104,18 @@ pub(crate) const GET_DROPS: ShardMethod<(RunId, TimeRange), ShardDrops> =
 /// Takes the lowest entry index to return. Returns compressed verdict lists and the next index.
 pub(crate) const READ_VERDICTS: ShardMethod<(RunId, u64), WithPayloads<Option<u64>>> =
     Method::new("log.read_verdicts", OBSERVERS).idempotent();
+/// Returns the entry index of the commit that [`FIND_VERDICTS`] would return.
+pub(crate) const FIND_COMMIT: ShardMethod<(RunId, Slot, Timestamp), Option<u64>> =
+    Method::new("log.find_commit", OBSERVERS).idempotent();
 /// Returns the compressed verdicts of the slot's first commit that ends at or after the timestamp,
 /// and the end of that commit.
 pub(crate) const FIND_VERDICTS: ShardMethod<
     (RunId, Slot, Timestamp),
     WithPayloads<Option<Timestamp>>,
 > = Method::new("log.find_verdicts", OBSERVERS).idempotent();
+/// Returns the compressed outcomes of the run's next commits.
+pub(crate) const FOLLOW_COMMITS: ShardMethod<(RunId, CommitPosition), WithPayloads<CommitPage>> =
+    Method::new("log.follow_commits", &[Role::Worker, Role::Admin]).idempotent();
 /// Answered by any replica: a range of its copy of an object, unverified.
 pub(crate) const READ_OBJECT: ShardMethod<(ObjectId, Range<u64>), Bytes> =
     Method::new("log.read_object", &[Role::Log]).idempotent();
@@ -178,6 +168,19 @@ pub struct AppendHeader {
     /// wire and the entry have it after the header, from version 3.
     #[serde(skip)]
     pub last_split_time: Timestamp,
+    /// The time of the split that added the shard, if the sequence numbers count from that split.
+    /// Only the leader checks it.
+    #[serde(skip)]
+    pub origin_time: Option<Timestamp>,
+}
+
+/// An [`AppendHeader`], and the fields that its stored form lacks.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AppendRequest {
+    pub shard: ShardId,
+    pub header: AppendHeader,
+    pub last_split_time: Timestamp,
+    pub origin_time: Option<Timestamp>,
 }
 
 /// A shard's committed answer to an append.
@@ -195,21 +198,26 @@ pub struct AppendReply {
     pub timeline: u64,
     /// The append was ignored because the producer's counters belong to a log that was removed.
     pub is_from_previous_log: bool,
-    /// If not empty, the append was ignored because the producer lacks one of these splits of the shard.
-    #[serde(skip)]
+    /// The append was ignored because a restore has undone the producer's last split of the shard.
+    pub has_undone_split: bool,
+    /// All splits of the shard, if the append was ignored because the producer has others.
     pub splits: Vec<Split>,
     /// Rises when the shard drops a request from before a split without a gap that the split's child
     /// can see. The producer adds it to [`AppendHeader::untraced_drop_count`] of the descendants.
-    #[serde(skip)]
     pub moved_drop_count: u64,
 }
 
-/// An [`AppendReply`] with the fields that release versions 1 and 2 lack.
+impl AppendReply {
+    /// Whether the append was ignored because the producer and the shard have different splits.
+    pub fn has_other_splits(&self) -> bool {
+        self.has_undone_split || !self.splits.is_empty()
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct AppendResponse {
     pub reply: AppendReply,
-    pub moved_drop_count: u64,
-    /// Set in place of [`AppendReply::splits`].
+    /// Set if the producer's splits of the shard differ from the shard's own.
     pub topology: Option<Topology>,
 }
 
@@ -260,6 +268,8 @@ pub(crate) enum LookupKey {
     Session(Slot, SessionId),
     Parent(Slot, CaptureId),
     ContextFree,
+    /// The context-free calls whose header has this slot, which is a hash of their route.
+    ContextFreeRoute(Slot),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -313,6 +323,8 @@ pub(crate) enum Management {
     RaiseEpoch(PartitionId, Epoch),
     SetRunEnd(RunId, Timestamp),
     DeleteRun(RunId),
+    /// Sets [`ShardStatus::disabled_version`].
+    RecordKillSwitch(Option<u64>),
 }
 
 /// A position in a run's verdicts. The default is the first page.
@@ -327,4 +339,19 @@ impl VerdictPageToken {
     pub fn shard(self) -> ShardId {
         ShardId(self.shard_index)
     }
+}
+
+/// Where [`FOLLOW_COMMITS`] starts.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum CommitPosition {
+    /// At the first commit that covers a later timestamp.
+    After(Timestamp),
+    EntryIndex(u64),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CommitPage {
+    pub next_index: u64,
+    /// The shard's partitions, if the page has the last of their commits.
+    pub partitions: Option<Vec<(SlotRange, PartitionState)>>,
 }

@@ -1,7 +1,7 @@
 //! What a shard knows about a run.
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{DropCounts, Epoch, Ownership, RunId, SlotRange, Timestamp};
+use shadowtee_capture::{CaptureId, DropCounts, Epoch, Ownership, RunId, SlotRange, Timestamp};
 use shadowtee_verdict::{RunSummary, Verdict};
 
 /// The timestamps `t` with `after < t <= through`.
@@ -80,6 +80,8 @@ pub struct Commit {
     pub cursor: Timestamp,
     /// One verdict for each compared capture.
     pub verdicts: Vec<Verdict>,
+    /// What the partition's next owner needs to know about some of those captures. The log does not read it.
+    pub attachments: Vec<(CaptureId, Vec<u8>)>,
     /// The summary of `verdicts` alone.
     pub summary: RunSummary,
     /// The captures without a verdict.

@@ -16,13 +16,13 @@ pub struct ShardStatus {
     pub health: ShardHealth,
     /// The only fingerprint whose captures the shard saves.
     pub active_fingerprint: Option<ActiveFingerprint>,
+    /// The version of the controller's settings, if they disable copying. Only shard 0 has it.
+    pub disabled_version: Option<u64>,
     /// The terms of the cluster's ledger.
     pub producers: BTreeMap<ProducerId, ProducerStatus>,
-    /// The request rates of `producers`. The wire has them after the status, from release version 2.
-    #[serde(skip)]
+    /// The request rates of `producers`.
     pub activity: BTreeMap<ProducerId, ProducerActivity>,
-    /// The second storage tier. The wire has it after `activity`.
-    #[serde(skip)]
+    /// The second storage tier.
     pub tier: TierStatus,
     /// The terms of the producers that are no longer listed.
     pub retired: RetiredProducers,
@@ -37,6 +37,8 @@ pub struct TierStatus {
     pub through: Timestamp,
     /// The size of one copy of the objects.
     pub stored_bytes: u64,
+    /// Whether the tiered captures of some run could only be estimated.
+    pub has_estimated_counts: bool,
     /// Why the leader cannot write, read or delete objects, and the entries that are lost.
     pub problems: Vec<String>,
 }

@@ -11,7 +11,7 @@ use crate::names::{is_common_name, is_dictionary_name};
 use crate::signature::encryption::create_key;
 
 /// Starts an encrypted value, and names its format version. Runs of earlier releases have none.
-const PREFIX: &str = "shadowtee-encrypted-v1:";
+pub(crate) const PREFIX: &str = "shadowtee-encrypted-v1:";
 /// A shorter value occurs in a service's output by chance.
 const MIN_HIDDEN_LENGTH: usize = 8;
 
@@ -20,22 +20,31 @@ impl Key {
         create_key(&self.derive_subkey("shadowtee environment cipher")).expect("it has 32 bytes")
     }
 
-    /// Encrypts each value of `environment` with AES-256-GCM. The nonce is a keyed hash of the
-    /// value, so that equal sections stay equal.
+    /// Encrypts `bytes`, which may hold a value of an `environment`, with AES-256-GCM. The nonce is a keyed
+    /// hash of them, so that equal inputs stay equal.
+    pub fn encrypt_bytes(&self, mut bytes: Vec<u8>) -> Vec<u8> {
+        let hash = blake3::keyed_hash(&self.derive_subkey("shadowtee environment nonce"), &bytes);
+        let nonce: [u8; NONCE_LEN] = *hash.as_bytes().first_chunk().expect("it has 32 bytes");
+        self.create_environment_key()
+            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut bytes)
+            .expect("a value is shorter than 64 GiB");
+        [&nonce[..], &bytes].concat()
+    }
+
+    /// Reverses [`Self::encrypt_bytes`]. Returns `None` if `bytes` are damaged or have another key.
+    pub fn decrypt_bytes(&self, mut bytes: Vec<u8>) -> Option<Vec<u8>> {
+        let (nonce, sealed) = bytes.split_first_chunk_mut()?;
+        let nonce = Nonce::assume_unique_for_key(*nonce);
+        Some(
+            self.create_environment_key().open_in_place(nonce, Aad::empty(), sealed).ok()?.to_vec(),
+        )
+    }
+
+    /// Encrypts each value of `environment`, so that equal sections stay equal.
     pub fn encrypt_environment(&self, environment: &mut BTreeMap<String, String>) {
-        let nonce_key = self.derive_subkey("shadowtee environment nonce");
         for value in environment.values_mut() {
-            let hash = blake3::keyed_hash(&nonce_key, value.as_bytes());
-            let nonce: [u8; NONCE_LEN] = *hash.as_bytes().first_chunk().expect("it has 32 bytes");
-            let mut bytes = std::mem::take(value).into_bytes();
-            self.create_environment_key()
-                .seal_in_place_append_tag(
-                    Nonce::assume_unique_for_key(nonce),
-                    Aad::empty(),
-                    &mut bytes,
-                )
-                .expect("a value is shorter than 64 GiB");
-            *value = format!("{PREFIX}{}", STANDARD.encode([&nonce[..], &bytes].concat()));
+            let bytes = self.encrypt_bytes(std::mem::take(value).into_bytes());
+            *value = format!("{PREFIX}{}", STANDARD.encode(bytes));
         }
     }
 
@@ -45,12 +54,7 @@ impl Key {
         environment: &mut BTreeMap<String, String>,
     ) -> Result<(), String> {
         let decrypt = |digits: &str| {
-            let mut bytes = STANDARD.decode(digits).ok()?;
-            let (nonce, sealed) = bytes.split_first_chunk_mut()?;
-            let nonce = Nonce::assume_unique_for_key(*nonce);
-            let text =
-                self.create_environment_key().open_in_place(nonce, Aad::empty(), sealed).ok()?;
-            String::from_utf8(text.to_vec()).ok()
+            String::from_utf8(self.decrypt_bytes(STANDARD.decode(digits).ok()?)?).ok()
         };
         for (name, value) in environment {
             if let Some(digits) = value.strip_prefix(PREFIX) {
@@ -69,6 +73,27 @@ fn list_spellings(value: &str) -> [String; 6] {
     [value.into(), json, form, url, STANDARD.encode(value), hex::encode(value)]
 }
 
+/// A word such as `postgres` or `client_id` also occurs in messages that are not about a value.
+fn is_word(part: &str) -> bool {
+    !part.contains(|symbol: char| symbol.is_ascii_digit())
+        && (is_common_name(part)
+            || (part.chars().all(char::is_alphabetic) && is_dictionary_name(part)))
+}
+
+/// Lists the longest prefix and the longest suffix of `part` that `output` has, as a log of a shortened
+/// key does. Those of a URL, a path or a list name no secret.
+fn list_fragments<'a>(part: &'a str, output: &str) -> Vec<&'a str> {
+    if !part.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-+".contains(&byte)) {
+        return Vec::new();
+    }
+    let lengths = || MIN_HIDDEN_LENGTH..=part.len();
+    let is_printed = |fragment: &&str| output.contains(fragment);
+    let prefix = lengths().map(|length| &part[..length]).take_while(is_printed).last();
+    let suffix = lengths().map(|length| &part[part.len() - length..]).take_while(is_printed).last();
+    let fragments = prefix.into_iter().chain(suffix);
+    fragments.filter(|fragment| !is_word(fragment.trim_matches(['_', '-']))).collect()
+}
+
 /// Lists `line`, and the parts that a service is likely to parse from it: the items of a list, the values
 /// of its parameters or JSON members, and a URL's password.
 fn list_parts(line: &str) -> impl Iterator<Item = &str> {
@@ -78,12 +103,6 @@ fn list_parts(line: &str) -> impl Iterator<Item = &str> {
         let password = user_info.and_then(|(user_info, _)| user_info.rsplit(':').next());
         [Some(item), item.split_once('=').map(|(_, value)| value), password]
     });
-    // A word such as `postgres` or `client_id` also occurs in messages that are not about the value.
-    let is_word = |part: &str| {
-        !part.contains(|symbol: char| symbol.is_ascii_digit())
-            && (is_common_name(part)
-                || (part.chars().all(char::is_alphabetic) && is_dictionary_name(part)))
-    };
     parts
         .flatten()
         .filter(move |part| *part != line && part.len() >= MIN_HIDDEN_LENGTH && !is_word(part))
@@ -91,7 +110,7 @@ fn list_parts(line: &str) -> impl Iterator<Item = &str> {
 }
 
 /// Returns a service's `output` with `${NAME}` for each value of its `environment`, and for each line
-/// or part of one. A path of this host and an address stay, since they are no secrets.
+/// or part of one, and its start or end. A path of this host and an address stay, since they are no secrets.
 pub fn hide_environment(output: &str, environment: &BTreeMap<String, String>) -> String {
     let is_public = |line: &str| {
         let address = line.split_once("://").map(|(_, rest)| rest.trim_end_matches('/'));
@@ -103,8 +122,12 @@ pub fn hide_environment(output: &str, environment: &BTreeMap<String, String>) ->
         .iter()
         .flat_map(|(name, value)| value.lines().flat_map(list_parts).map(move |line| (name, line)));
     let mut secrets = Vec::new();
-    for (name, line) in lines.filter(|it| (MIN_HIDDEN_LENGTH..=output.len()).contains(&it.1.len()))
-    {
+    for (name, line) in lines.filter(|it| it.1.len() >= MIN_HIDDEN_LENGTH) {
+        secrets
+            .extend(list_fragments(line, output).into_iter().map(|text| (name, text.to_owned())));
+        if line.len() > output.len() {
+            continue;
+        }
         let spellings = list_spellings(line).into_iter();
         let printed = spellings.filter(|text| output.contains(text) && !is_public(line));
         secrets.extend(printed.map(|text| (name, text)));

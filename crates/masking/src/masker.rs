@@ -77,6 +77,7 @@ pub struct Masker {
     encoder: Option<PayloadEncoder>,
     /// The named database whose columns it masks.
     database_name: Option<String>,
+    pub(crate) text_filter: Option<crate::TextFilter>,
 }
 
 impl Clone for Masker {
@@ -88,6 +89,7 @@ impl Clone for Masker {
             policy,
             fingerprint: self.fingerprint,
             database_name: self.database_name.clone(),
+            text_filter: self.text_filter.clone(),
             log: FieldLog::default(),
             caches: Caches::default(),
             encoder: None,
@@ -113,6 +115,7 @@ impl Masker {
             policy: policy.clone(),
             fingerprint,
             database_name: None,
+            text_filter: None,
             log: FieldLog::default(),
             caches: Caches::default(),
             encoder: None,
@@ -143,14 +146,16 @@ impl Masker {
         capture: &RawCapture,
         timestamp: Timestamp,
     ) -> std::result::Result<MaskedCapture, MaskError> {
-        self.mask_capture_with_limits(capture, timestamp, CaptureLimits::FULL)
+        self.mask_capture_with_limits(capture, timestamp, None, CaptureLimits::FULL)
     }
 
     /// Like [`Masker::mask_capture`], with other `limits`. A result does not depend on them.
+    /// `previous_session` is that of the cookie which the response replaced.
     pub fn mask_capture_with_limits(
         &mut self,
         capture: &RawCapture,
         timestamp: Timestamp,
+        previous_session: Option<SessionHash>,
         limits: CaptureLimits,
     ) -> std::result::Result<MaskedCapture, MaskError> {
         let (slot, kind) = match capture.origin {
@@ -195,7 +200,17 @@ impl Masker {
                 && let Some(response) = exchange.outcome.received_response_mut()
             {
                 response.set_body_interval(interval);
+                capture.body_pause.into_iter().for_each(|pause| response.set_body_pause(pause));
             }
+            if let Some((session, response)) =
+                previous_session.zip(exchange.outcome.received_response_mut())
+            {
+                response.set_previous_session(session.slot(), self.derive_session_id(session));
+            }
+            let slot = match kind {
+                CaptureKind::ContextFreeCall => compute_route_slot(&template, &exchange),
+                _ => slot,
+            };
             let header = RecordHeader { timestamp, clock_error_us: 0, id: capture.id, slot, kind };
             let latency =
                 Duration::from_nanos(capture.responded_at.0.saturating_sub(capture.started_at.0));
@@ -264,15 +279,17 @@ impl Masker {
     /// field. Text past the nesting limit becomes [`REDACTED_TEXT`].
     pub fn tokenize_text(&self, text: &str) -> String {
         let empty = &self.policy.0.empty;
-        self.write_string(|walker, output| {
+        let output = self.write_string(|walker, output| {
             walker.write_value(crate::policy::Cursor::new(empty, empty), text, output)
-        })
+        });
+        self.apply_text_filter(text, output, false)
     }
 
     /// Tokenizes only what the detectors find, as the action `keep` does. Use it on the
     /// candidate's output and logs.
     pub fn scrub_text(&self, text: &str) -> String {
-        self.write_string(|walker, output| walker.write_text(text, true, output))
+        let output = self.write_string(|walker, output| walker.write_text(text, true, output));
+        self.apply_text_filter(text, output, true)
     }
 
     /// Like [`Masker::scrub_text`], but leaves the tokens that occur in `masked_texts`, which must be
@@ -458,4 +475,13 @@ impl<'a> Walker<'a> {
         let message = Message { body: Some(&masked), original_bodies: [body, &content], ..message };
         Ok((self.mask_headers(message, headers)?, masked.bytes))
     }
+}
+
+/// Returns the slot by which the log finds the context-free calls of one route. A 304 has another, so that the
+/// response which it confirms is found too. Slot 0 has the calls that earlier releases saved.
+fn compute_route_slot(template: &str, Exchange { request, outcome }: &Exchange) -> Slot {
+    let is_not_modified = outcome.response().is_some_and(|response| response.status == 304);
+    let route = [&request.method, &request.authority, template].join(" ");
+    let hash = xxhash_rust::xxh3::xxh3_64_with_seed(route.as_bytes(), is_not_modified.into());
+    Slot::from_hash(1 + hash % (u64::from(shadowtee_capture::SLOT_COUNT) - 1))
 }

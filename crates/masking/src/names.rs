@@ -212,6 +212,28 @@ pub fn is_dictionary_name(name: &str) -> bool {
     })
 }
 
+/// Whether `text` is like `in progress`, `given_family` or `USD`, and unlike a name, a sentence or a code:
+/// it has either words that programs use and at most three digits, or uncapitalized dictionary words
+/// without white space and digits.
+pub fn is_dictionary_label(text: &str) -> bool {
+    const MAX_DIGIT_COUNT: usize = 3;
+    let count_words =
+        |is_counted: fn(&str) -> bool| split_name_words(text).filter(|it| is_counted(it)).count();
+    let is_capitalized = text.starts_with(char::is_uppercase) && text.contains(char::is_lowercase);
+    // No dictionary is consulted for a short word, and `ann.lee` has two.
+    let is_abbreviation =
+        |word: &str| word.len() < MIN_PROPER_NAME_LENGTH && !has_only_state_words(word);
+    text.is_ascii()
+        && text.len() <= MAX_NAME_LENGTH
+        && text.bytes().filter(u8::is_ascii_digit).count() <= MAX_DIGIT_COUNT
+        && count_words(|word| word.len() == 1) <= 1
+        && (has_only_state_words(text)
+            || (!is_capitalized
+                && !text.contains(|symbol: char| symbol.is_whitespace() || symbol.is_numeric())
+                && count_words(is_abbreviation) <= 1
+                && is_dictionary_name(text)))
+}
+
 /// Whether the plain `key` can be a person's name, as `margaret_lee` and `user_margaret` can and
 /// `klarna_fee` cannot.
 pub fn may_be_proper_name(key: &str) -> bool {

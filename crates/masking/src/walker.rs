@@ -29,7 +29,8 @@ const MAX_FREQUENT_SPAN_LENGTH: usize = 2;
 /// The most cleared booleans that are listed for one exchange or row.
 const MAX_CLEARED_PATH_COUNT: usize = 1024;
 
-/// A shorter span, such as a CVC, can occur in `Walker::masked_texts` by chance.
+/// A shorter span, such as a CVC, can occur in `Walker::masked_texts` by chance, so it must occur with
+/// the text before or after it.
 const MIN_KNOWN_SPAN_BYTES: usize = 8;
 
 /// The state of one pass over an exchange or a value.
@@ -247,7 +248,8 @@ impl<'a> Walker<'a> {
                 output.push_str(get_constant(cursor).unwrap_or(redact_text(text)));
                 Ok(true)
             }
-            Action::Keep => self.mask_text(text, true, output),
+            _ if self.write_typed_value(cursor, text, output) => Ok(true),
+            Action::Keep => self.mask_text(text, cursor.admits_text(text), output),
             Action::Generalize
                 if cursor.get_grid().is_some_and(|grid| grid.write_coordinates(text, output)) =>
             {
@@ -276,6 +278,7 @@ impl<'a> Walker<'a> {
         output: &mut String,
     ) -> Result<Option<bool>> {
         if cursor.get_action() != Action::Tokenize
+            || cursor.get_value_type().is_some()
             || cursor.clears_number(text)
             || has_cleared_boolean(cursor, text)
             || self.is_misdecoded(text)
@@ -308,6 +311,7 @@ impl<'a> Walker<'a> {
     pub fn mask_number(&mut self, cursor: Cursor<'a>, literal: &str, output: &mut String) -> bool {
         let is_card = || matches!(split_spans(literal).next(), Some((_, SpanKind::Card)));
         match self.choose_action(cursor, literal) {
+            _ if self.write_typed_value(cursor, literal, output) => {}
             Action::Keep if literal.len() < MIN_CARD_LENGTH || !is_card() => return false,
             Action::Generalize
                 if !is_card()
@@ -399,9 +403,13 @@ impl<'a> Walker<'a> {
                     return false;
                 }
             }
-            let span = text[range.clone()].as_bytes();
-            let has_span = |masked: &&[u8]| memchr::memmem::find(masked, span).is_some();
-            span.len() < MIN_KNOWN_SPAN_BYTES || !masked_texts.iter().any(has_span)
+            let length = range.len().max(MIN_KNOWN_SPAN_BYTES);
+            let starts = [range.end.checked_sub(length), Some(range.start)].into_iter().flatten();
+            let mut contexts =
+                starts.filter_map(|start| text.as_bytes().get(start..start + length));
+            !contexts.any(|context| {
+                masked_texts.iter().any(|masked| memchr::memmem::find(masked, context).is_some())
+            })
         });
         self.mask_spans(text, spans, output)
     }

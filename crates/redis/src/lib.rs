@@ -5,6 +5,8 @@
 //!
 //! This crate never opens a connection to production.
 
+mod command_table;
+mod conditional_writes;
 mod entry;
 mod file;
 mod monitor;

@@ -4,7 +4,7 @@
 //! Two sides execute a request at slightly different times, so their absolute expiry times differ
 //! even if their times to live are equal.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::LazyLock;
 
 use bytes::Bytes;
@@ -12,30 +12,31 @@ use regex::Regex;
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::net::UnixStream;
 
+use crate::command_table::CommandTable;
+use crate::conditional_writes::parse_conditional_write;
 use crate::stream::{BARRIER_MARKER, send_command, to_stream_error};
-use crate::{Command, Result, WriteOutcome};
+use crate::{Command, Key, Result};
+
+/// A longer quoted argument is not taken for the name of a key that was read.
+const MAX_KEY_LENGTH: usize = 1024;
 
 static ARGUMENT_PATTERN: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r#""(?:[^"\\]|\\.)*""#).expect("the pattern is valid"));
 
-/// The conditional writes that are replicated under their own names. `SET` and `ZADD` need `XX`.
-const CONDITIONAL_WRITE_NAMES: &str = "del hdel linsert lpushx lrem lset ltrim persist rpushx set \
-    smove srem unlink xdel xtrim zadd zrem zremrangebylex zremrangebyrank zremrangebyscore";
-
 /// About when a command makes its key expire, and its time to live if that was relative.
-type Expiry = (u64, Option<u64>);
+pub(crate) type Expiry = (u64, Option<u64>);
 
 /// What clients have sent between two barriers.
 #[derive(Default)]
 pub(crate) struct Activity {
-    pub has_access: bool,
+    pub accessed_keys: HashSet<Key>,
     /// By database and key. The server ignored some of them, such as a `SET` with `NX`.
     expiries: HashMap<(u8, Bytes), Vec<Expiry>>,
-    conditional_writes: Vec<Command>,
+    pub conditional_writes: Vec<Command>,
 }
 
 /// Returns the bytes of an argument that `MONITOR` has quoted.
-fn unquote_argument(text: &str) -> Bytes {
+pub(crate) fn unquote_argument(text: &str) -> Bytes {
     let mut input = text.as_bytes()[1..text.len() - 1].iter().copied();
     let read_byte = || {
         let byte = input.next()?;
@@ -56,7 +57,7 @@ fn unquote_argument(text: &str) -> Bytes {
     std::iter::from_fn(read_byte).collect()
 }
 
-fn is_option(argument: &str, option: &str) -> bool {
+pub(crate) fn is_option(argument: &str, option: &str) -> bool {
     argument.trim_matches('"').eq_ignore_ascii_case(option)
 }
 
@@ -85,51 +86,9 @@ fn parse_expiry(name: &str, arguments: &[&str], now_ms: u64) -> Option<Expiry> {
     })
 }
 
-/// Returns the command `name` as the server would replicate it, if it changes only what exists. Its
-/// `arguments` are quoted. Pops are excluded, because idle workers poll their queues with them.
-fn parse_conditional_write(
-    name: &str,
-    arguments: &[&str],
-    expiry: Option<Expiry>,
-    now_ms: u64,
-) -> Option<Command> {
-    let has_option = |start: usize, count: usize, option: &str| {
-        arguments.iter().skip(start).take(count).any(|argument| is_option(argument, option))
-    };
-    let is_expire = matches!(name, "expire" | "expireat" | "getex" | "pexpire" | "pexpireat");
-    let (name, kept_count, expiry_arguments) = match (name, expiry) {
-        (_, Some((time, _))) if is_expire && time <= now_ms => ("unlink", 1, vec![]),
-        (_, Some((time, _))) if is_expire => ("pexpireat", 1, vec![time.to_string()]),
-        ("getdel", _) => ("del", 1, vec![]),
-        ("getex", _) if has_option(1, 1, "persist") => ("persist", 1, vec![]),
-        ("set", _) if !has_option(2, usize::MAX, "xx") => return None,
-        ("set", Some((time, _))) => (name, 2, vec!["PXAT".into(), time.to_string()]),
-        ("zadd", _) if !has_option(1, 4, "xx") => return None,
-        _ if CONDITIONAL_WRITE_NAMES.split(' ').any(|known| known == name) => {
-            (name, usize::MAX, vec![])
-        }
-        _ => return None,
-    };
-    let ttl_ms = expiry.filter(|_| !expiry_arguments.is_empty()).and_then(|expiry| expiry.1);
-    let arguments = arguments.iter().copied().take(kept_count).map(unquote_argument);
-    let arguments = arguments.chain(expiry_arguments.into_iter().map(Bytes::from)).collect();
-    Some(Command { name: name.into(), arguments, ttl_ms, ..Command::default() })
-}
-
-/// Returns `command` without the arguments that can differ between `MONITOR` and the replication stream.
-fn strip_rewritten_arguments(command: &Command) -> Command {
-    let mut command = command.clone();
-    match command.name.as_str() {
-        "pexpireat" | "xtrim" => command.arguments.truncate(1),
-        "set" => command.arguments.truncate(2),
-        _ => {}
-    }
-    command
-}
-
 impl Activity {
     /// `line` is like `+1700000000.000123 [0 127.0.0.1:5000] "expire" "key" "60"`.
-    fn add_line(&mut self, line: &str) -> Option<()> {
+    fn add_line(&mut self, line: &str, table: &CommandTable) -> Option<()> {
         let (seconds, rest) = line.strip_prefix('+')?.split_once(" [")?;
         let (client, command) = rest.split_once("] \"")?;
         let (database_index, address) = client.split_once(' ')?;
@@ -137,15 +96,20 @@ impl Activity {
         let (name, arguments) =
             command.split_once("\" ").filter(|_| !address.starts_with("unix:"))?;
         let name = name.to_ascii_lowercase();
-        self.has_access |= !matches!(&*name, "auth" | "client" | "hello" | "info" | "select");
         let arguments = Vec::from_iter(ARGUMENT_PATTERN.find_iter(arguments).map(|it| it.as_str()));
         let database_index = database_index.parse().ok()?;
+        if !matches!(&*name, "auth" | "client" | "hello" | "info" | "select") {
+            let names = arguments.iter().filter(|argument| argument.len() <= MAX_KEY_LENGTH);
+            let build_key = |name: &&str| Key { database_index, name: unquote_argument(name) };
+            self.accessed_keys.extend(names.map(build_key));
+        }
         let now_ms = (seconds.parse::<f64>().ok()? * 1000.0) as u64;
         let (key, options) = arguments.split_first()?;
         let expiry = parse_expiry(&name, options, now_ms);
         if let Some(expiry) = expiry {
             self.expiries.entry((database_index, unquote_argument(key))).or_default().push(expiry);
         }
+        table.is_write(&name, key.trim_matches('"')).then_some(())?;
         let command = parse_conditional_write(&name, &arguments, expiry, now_ms)?;
         self.conditional_writes.push(Command { database_index, ..command });
         Some(())
@@ -162,37 +126,20 @@ impl Activity {
         let index = indexes.min_by_key(|&index| expiries[index].0.abs_diff(time))?;
         expiries.remove(index).1
     }
-
-    /// Marks the replicated `commands` that are conditional writes, and appends those that found nothing.
-    pub fn add_conditional_writes(&self, commands: &mut Vec<Command>) {
-        let mut counts = HashMap::<Command, usize>::new();
-        for write in &self.conditional_writes {
-            *counts.entry(strip_rewritten_arguments(write)).or_default() += 1;
-        }
-        let mut take_write = |command: &Command| {
-            let count = counts.get_mut(&strip_rewritten_arguments(command))?;
-            count.checked_sub(1).map(|remaining_count| *count = remaining_count)
-        };
-        for command in &mut *commands {
-            command.outcome = take_write(command).map(|()| WriteOutcome::Applied);
-        }
-        let no_ops = self.conditional_writes.iter().filter(|write| take_write(write).is_some());
-        commands
-            .extend(no_ops.map(|it| Command { outcome: Some(WriteOutcome::NoOp), ..it.clone() }));
-    }
 }
 
 pub(crate) struct Monitor {
     lines: Lines<BufReader<UnixStream>>,
+    table: CommandTable,
     activity: Activity,
 }
 
 impl Monitor {
-    pub async fn open(socket: UnixStream) -> Result<Self> {
+    pub async fn open(socket: UnixStream, table: CommandTable) -> Result<Self> {
         let mut socket = BufReader::new(socket);
         match send_command(&mut socket, "MONITOR").await.map_err(to_stream_error)? {
             line if line == "+OK" => {
-                Ok(Self { lines: socket.lines(), activity: Activity::default() })
+                Ok(Self { lines: socket.lines(), table, activity: Activity::default() })
             }
             line => Err(to_stream_error(line)),
         }
@@ -207,7 +154,7 @@ impl Monitor {
             if line.ends_with(&marker) {
                 return Ok(std::mem::take(&mut self.activity));
             }
-            self.activity.add_line(&line);
+            self.activity.add_line(&line, &self.table);
         }
     }
 }
@@ -238,7 +185,7 @@ mod tests {
     fn find_ttl(commands: &[&str], name: &[u8], time: u64) -> Option<u64> {
         let mut activity = Activity::default();
         for command in commands {
-            activity.add_line(&format!("+1000.000900 [3 lua] {command}"));
+            activity.add_line(&format!("+1000.000900 [3 lua] {command}"), &CommandTable::default());
         }
         let arguments = vec![name.to_vec().into(), time.to_string().into()];
         let name = "pexpireat".into();
@@ -256,13 +203,26 @@ mod tests {
         assert_eq!(find_ttl(&[escaped], b"a\" '\\\x07\xc3\n", 1_009_000), Some(9000));
     }
 
+    fn count_conditional_writes(command: &str) -> usize {
+        let (mut activity, line) = (Activity::default(), format!("+1000.000900 [0 lua] {command}"));
+        activity.add_line(&line, &CommandTable::default());
+        activity.conditional_writes.len()
+    }
+
+    #[test]
+    fn an_unknown_command_is_a_write() {
+        assert_eq!(count_conditional_writes(r#""REDEEM" "coupon""#), 1);
+    }
+
+    #[test]
+    fn a_pop_from_a_missing_key_is_a_write() {
+        assert_eq!(count_conditional_writes(r#""LPOP" "queue""#), 1);
+    }
+
     #[test]
     #[should_panic(expected = "RELAY-2")]
-    fn a_pop_from_a_missing_key_is_a_write() {
-        let (mut activity, mut commands) = (Activity::default(), Vec::new());
-        activity.add_line(r#"+1000.000900 [0 127.0.0.1:5000] "LPOP" "queue""#);
-        activity.add_conditional_writes(&mut commands);
-        assert_eq!(commands.len(), 1, "RELAY-2");
+    fn a_move_from_a_missing_key_is_a_write() {
+        assert_eq!(count_conditional_writes(r#""RPOPLPUSH" "queue" "active""#), 1, "RELAY-2");
     }
 
     proptest! {

@@ -292,6 +292,14 @@ impl ShadowRedis {
         Ok(clients.split(' ').any(|field| field.starts_with("flags=") && field.contains('x')))
     }
 
+    /// Makes every write wait, the worker's too, or lets them continue.
+    pub async fn pause_writes(&self, is_paused: bool) -> Result<()> {
+        // The timeout is in milliseconds of the virtual clock.
+        let arguments =
+            if is_paused { &["PAUSE", "1000000000", "WRITE"][..] } else { &["UNPAUSE"] };
+        self.run_pipeline(redis::pipe().cmd("CLIENT").arg(arguments)).await
+    }
+
     /// Returns the bytes that count toward `max_memory`.
     pub async fn get_used_memory(&self) -> Result<u64> {
         let (info,): (String,) = self.run_pipeline(redis::pipe().cmd("INFO").arg("memory")).await?;

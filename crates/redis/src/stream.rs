@@ -3,6 +3,8 @@
 //! The replication stream has real effects: the commands inside scripts and transactions, `SPOP` as
 //! `SREM`, and nothing for a write that failed or changed nothing.
 
+use std::collections::HashSet;
+
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -11,6 +13,8 @@ use redis::{FromRedisValue, Pipeline};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 
+use crate::command_table::CommandTable;
+use crate::conditional_writes::add_conditional_writes;
 use crate::monitor::Monitor;
 use crate::{Key, RedisError, Result, read_info_field};
 
@@ -33,7 +37,7 @@ pub struct Command {
     pub arguments: Vec<Bytes>,
     /// The time to live that the client gave, if the command sets an expiry and that was relative.
     pub ttl_ms: Option<u64>,
-    /// Present for a client's conditional write, which changes only what exists, as `DEL` and `EXPIRE` do.
+    /// Present for a client's conditional write, which may change only what exists, as `DEL` and `EXPIRE` do.
     pub outcome: Option<WriteOutcome>,
 }
 
@@ -97,7 +101,7 @@ impl Command {
     }
 }
 
-fn parse_number<T: std::str::FromStr>(text: &[u8]) -> Option<T> {
+pub(crate) fn parse_number<T: std::str::FromStr>(text: &[u8]) -> Option<T> {
     str::from_utf8(text).ok()?.parse().ok()
 }
 
@@ -107,8 +111,8 @@ pub struct CommandBatch {
     /// In the server's order, and then the conditional writes that found nothing.
     /// An expiry is an `unlink` of its key.
     pub commands: Vec<Command>,
-    /// Whether a client has sent any command with an argument, a read included.
-    pub has_access: bool,
+    /// Each argument of the clients' commands that can be a key, those of reads included.
+    pub accessed_keys: HashSet<Key>,
 }
 
 /// Follows one server. The server buffers what has not been read, so read regularly.
@@ -122,6 +126,8 @@ pub struct CommandStream {
     is_own_transaction: Option<bool>,
     /// Read but not returned, because a call was cancelled.
     commands: Vec<Command>,
+    /// What `discard_expiries` has read and kept.
+    retained_commands: Vec<Command>,
 }
 
 pub(crate) fn add_own_write_marker(pipeline: &mut Pipeline) {
@@ -154,7 +160,7 @@ pub(crate) async fn send_command(
 
 impl CommandStream {
     pub(crate) async fn open(
-        connection: MultiplexedConnection,
+        mut connection: MultiplexedConnection,
         replica_socket: UnixStream,
         monitor_socket: UnixStream,
     ) -> Result<Self> {
@@ -168,14 +174,16 @@ impl CommandStream {
             let reply = redis::parse_redis_value_async(&mut decoder, &mut socket).await;
             Some((reply, (decoder, socket)))
         });
+        let table = CommandTable::fetch(&mut connection).await?;
         Ok(Self {
             connection,
             replies: replies.boxed(),
-            monitor: Monitor::open(monitor_socket).await?,
+            monitor: Monitor::open(monitor_socket, table).await?,
             barrier_count: 0,
             database_index: 0,
             is_own_transaction: None,
             commands: Vec::new(),
+            retained_commands: Vec::new(),
         })
     }
 
@@ -196,8 +204,18 @@ impl CommandStream {
         let mut activity = self.monitor.read_until(&barrier).await?;
         let mut commands = std::mem::take(&mut self.commands);
         commands.iter_mut().for_each(|command| command.ttl_ms = activity.take_ttl(command));
-        activity.add_conditional_writes(&mut commands);
-        Ok(CommandBatch { commands, has_access: activity.has_access })
+        add_conditional_writes(activity.conditional_writes, &mut commands);
+        commands.splice(..0, self.retained_commands.drain(..));
+        Ok(CommandBatch { commands, accessed_keys: activity.accessed_keys })
+    }
+
+    /// Discards the expiries that have not been returned yet. Call it once the server's clock has gone back,
+    /// because they would then look like deletions of keys that are still live.
+    pub async fn discard_expiries(&mut self) -> Result<()> {
+        let mut commands = self.read_commands().await?.commands;
+        commands.retain(|command| command.name != "unlink" || command.outcome.is_some());
+        self.retained_commands = commands;
+        Ok(())
     }
 
     /// Returns whether the next command is the marker with the number `barrier`.

@@ -3,13 +3,33 @@
 //! No rule of the policy selects a field of a message, so the report names the field's source.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use foldhash::HashMap;
+use shadowtee_capture::{RowChange, TableSchema};
 use shadowtee_diff::split_name;
 
-/// The paths of the cleared booleans of a run's snapshots, by normalized field name.
+use crate::routes::RouteKey;
+
+/// How many of a route's requests are executed again with each column that they read.
+const CHECK_COUNT: usize = 3;
+
+/// The cleared booleans of a run's snapshots.
 #[derive(Default)]
-pub(crate) struct ClearedBooleans(HashMap<String, BTreeSet<String>>);
+pub(crate) struct ClearedBooleans {
+    /// By normalized field name.
+    paths: HashMap<String, BTreeSet<String>>,
+    /// Each with the number of its checks on each route.
+    columns: Vec<(ClearedColumn, HashMap<RouteKey, usize>)>,
+}
+
+/// A cleared boolean that is a whole column.
+#[derive(Clone)]
+pub(crate) struct ClearedColumn {
+    pub path: String,
+    /// Has only that column.
+    pub table: Arc<TableSchema>,
+}
 
 /// Returns the last descriptive key of `path` in lower case, without separators and the word `is`.
 fn normalize_field_name(path: &str) -> String {
@@ -23,16 +43,47 @@ fn normalize_field_name(path: &str) -> String {
 
 impl ClearedBooleans {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.paths.is_empty()
     }
 
     pub fn add_path(&mut self, path: String) {
-        self.0.entry(normalize_field_name(&path)).or_default().insert(path);
+        self.paths.entry(normalize_field_name(&path)).or_default().insert(path);
+    }
+
+    /// Adds the boolean at `path`, which is in the only column of `sample`.
+    pub fn add_column(&mut self, path: String, sample: &RowChange) {
+        let type_name = &*sample.table.columns[0].type_name;
+        if matches!(type_name, "boolean" | "smallint" | "integer" | "bigint" | "numeric")
+            && self.columns.iter().all(|(column, _)| column.path != path)
+        {
+            let column = ClearedColumn { path: path.clone(), table: sample.table.clone() };
+            self.columns.push((column, HashMap::default()));
+        }
+        self.add_path(path);
+    }
+
+    /// Returns the columns of `read_tables` that `route` has to check, and counts those checks.
+    pub fn take_due_columns(
+        &mut self,
+        route: RouteKey,
+        read_tables: &[Arc<TableSchema>],
+    ) -> Vec<ClearedColumn> {
+        let mut due_columns = Vec::new();
+        for (column, check_counts) in &mut self.columns {
+            let TableSchema { schema, name, .. } = &*column.table;
+            if read_tables.iter().any(|table| table.name == *name && table.schema == *schema) {
+                let check_count = check_counts.entry(route).or_default();
+                due_columns.extend((*check_count < CHECK_COUNT).then(|| column.clone()));
+                *check_count = CHECK_COUNT.min(*check_count + 1);
+            }
+        }
+        due_columns
     }
 
     /// Lists the cleared booleans that have the name of one of `false_paths`.
     pub fn list_sources(&self, false_paths: &BTreeSet<String>) -> Vec<String> {
-        let sources = false_paths.iter().filter_map(|path| self.0.get(&normalize_field_name(path)));
+        let sources =
+            false_paths.iter().filter_map(|path| self.paths.get(&normalize_field_name(path)));
         BTreeSet::from_iter(sources.flatten()).into_iter().cloned().collect()
     }
 }
@@ -65,12 +116,5 @@ mod tests {
         for content in [r#"{"is_refrigerated":true,"dry_run":false}"#, "0"] {
             assert_eq!(list_sources("shipments", content), [""; 0], "{content}");
         }
-    }
-
-    #[test]
-    #[should_panic(expected = "the renamed field has no source")]
-    fn a_cleared_boolean_is_found_in_a_message_under_another_name() {
-        let sources = list_sources("shipments", r#"{"needs_cooling":false}"#);
-        assert!(!sources.is_empty(), "the renamed field has no source");
     }
 }

@@ -26,15 +26,23 @@ pub(crate) fn decode_body(headers: &mut Headers, body: &mut Bytes) {
     }
 }
 
-/// Like [`decode_body`], for a call. Nothing shows which compression its provider accepts, so any is
-/// marked with a field.
+/// Like [`decode_body`], for a call.
 pub(crate) fn decode_call_body(request: &mut Request) {
-    let mut codings = list_items(&request.headers, CONTENT_ENCODING);
-    // An AWS SDK uses `aws-chunked` only for the services that accept it.
-    codings.retain(|coding| !matches!(&**coding, "" | "identity" | "aws-chunked"));
+    let codings = list_items(&request.headers, CONTENT_ENCODING).join(",");
     decode_body(&mut request.headers, &mut request.body);
-    if !codings.is_empty() && request.headers.get(UNDECODABLE_ENCODING).is_none() {
-        request.headers.push(CALL_ENCODING, codings.join(",").as_bytes());
+    if request.headers.get(UNDECODABLE_ENCODING).is_none() {
+        mark_compression(&codings, &mut request.headers);
+    }
+}
+
+/// Marks a call with the comma-separated `codings` that were removed from it. Nothing shows which
+/// compression its provider accepts.
+pub(crate) fn mark_compression(codings: &str, headers: &mut Headers) {
+    // An AWS SDK uses `aws-chunked` only for the services that accept it.
+    let is_compression = |coding: &&str| !matches!(*coding, "" | "identity" | "aws-chunked");
+    let codings = Vec::from_iter(codings.split(',').filter(is_compression)).join(",");
+    if !codings.is_empty() {
+        headers.push(CALL_ENCODING, codings.as_bytes());
     }
 }
 

@@ -1,6 +1,7 @@
 //! What all tasks of one partition share. It lives on the partition's thread.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -11,18 +12,25 @@ use shadowtee_capture::{
     Timestamp,
 };
 use shadowtee_cluster::{NamedService, Run, WithdrawnRoutes};
-use shadowtee_config::ServiceConfig;
+use shadowtee_config::{DatabaseConfig, ServiceConfig};
+use shadowtee_database::ConnectionCount;
 use shadowtee_diff::{Comparator, Production, RunTraits};
 use shadowtee_interceptor::ContextFreeRecordings;
-use shadowtee_masking::{DeclaredHosts, Direction, Masker, Policy, hide_environment};
+use shadowtee_masking::{
+    DeclaredHosts, Direction, Masker, Policy, hide_environment, list_secret_arguments,
+};
+use shadowtee_sandbox::SandboxSpec;
+use shadowtee_state::StateError;
 use shadowtee_verdict::{RunSummary, Side, UncomparedKind};
 use tokio::sync::Notify;
 
 use crate::cleared_booleans::ClearedBooleans;
 use crate::credentials::{ReplayTime, TokenSigner};
 use crate::intake::RecordedRequest;
+use crate::measurements::Measurements;
 use crate::recordings::UncorrelatedRecordings;
 use crate::routes::Routes;
+use crate::test_file::LocalInputs;
 use crate::{Host, InputChanges, ReplayError};
 
 pub(crate) fn to_system_time(timestamp: Timestamp) -> SystemTime {
@@ -32,10 +40,15 @@ pub(crate) fn to_system_time(timestamp: Timestamp) -> SystemTime {
 pub(crate) struct RunContext {
     pub host: Arc<Host>,
     pub run: Run,
+    /// That of `run.spec`, which only runs of earlier releases lack.
+    control: NamedService,
     /// The start of the names of the service logs.
     pub name: String,
+    /// The slots of its partition, if it has one.
+    pub slots: Cell<Option<shadowtee_capture::SlotRange>>,
     pub masker: Masker,
     pub comparator: Comparator,
+    pub measurements: Arc<Measurements>,
     pub signer: TokenSigner,
     pub context_free_recordings: RefCell<ContextFreeRecordings>,
     /// The current value of `run.withdrawn_routes`.
@@ -45,18 +58,18 @@ pub(crate) struct RunContext {
     pub has_correlated_calls: Cell<bool>,
     /// Whether production has made a call without context.
     pub has_uncorrelated_calls: Cell<bool>,
-    /// Whether a side has written to a store other than the database.
-    pub has_store_writes: Cell<bool>,
     pub routes: RefCell<Routes>,
-    /// How often sandboxes have been started for session replays.
-    pub session_sandbox_count: Cell<u64>,
     /// The timestamp of the newest request that has started.
     pub replay_position: Cell<Timestamp>,
     /// What was observed outside any request since the last commit.
     pub summary: Rc<RefCell<RunSummary>>,
     /// Empty except in an experiment.
     pub input_changes: RefCell<InputChanges>,
+    /// Present if the requests are those of a test file.
+    pub local_inputs: Option<Rc<LocalInputs>>,
     pub cleared_booleans: RefCell<ClearedBooleans>,
+    /// The arguments of the run's commands that can be secrets, as the lines of a variable `command`.
+    secret_arguments: BTreeMap<String, String>,
     decoder: RefCell<PayloadDecoder>,
     /// A clone of `masker` that lists cleared booleans.
     boolean_masker: RefCell<Masker>,
@@ -69,11 +82,22 @@ impl RunContext {
     /// Fails if the host's key is not the one that masked the run's captures.
     pub fn create(
         host: Arc<Host>,
-        mut run: Run,
+        run: Run,
         name: &str,
         keeps_all_evidence: bool,
     ) -> Result<Rc<Self>, ReplayError> {
-        let masker = Masker::new(&host.key, &Policy::parse_stored(&run.policy.text)?);
+        Self::create_with_inputs(host, run, name, keeps_all_evidence, None)
+    }
+
+    pub fn create_with_inputs(
+        host: Arc<Host>,
+        mut run: Run,
+        name: &str,
+        keeps_all_evidence: bool,
+        local_inputs: Option<Rc<LocalInputs>>,
+    ) -> Result<Rc<Self>, ReplayError> {
+        let masker = Masker::new(&host.key, &Policy::parse_stored(&run.policy.text)?)
+            .with_text_filter(local_inputs.as_ref().and_then(|it| it.text_filter.clone()));
         if masker.fingerprint() != run.policy.fingerprint {
             return Err(ReplayError::FingerprintMismatch {
                 key_file: host.key_file.clone(),
@@ -86,16 +110,35 @@ impl RunContext {
                 ReplayError::EnvironmentKey { key_file: host.key_file.clone(), variable }
             })?;
         }
+        let mut secret_lines = String::new();
+        for command in run.spec.iter_commands_mut() {
+            host.key.decrypt_arguments(command).ok_or_else(|| ReplayError::EnvironmentKey {
+                key_file: host.key_file.clone(),
+                variable: "`command`".into(),
+            })?;
+            // The words of a script also occur in its output.
+            let arguments =
+                list_secret_arguments(command).into_iter().map(|(_, argument)| argument);
+            secret_lines.extend(
+                arguments.filter(|it| !it.contains(char::is_whitespace)).flat_map(|it| [it, "\n"]),
+            );
+        }
+        let control = run.spec.control.clone().ok_or(ReplayError::NoControl(run.id))?;
         let signer = TokenSigner::create(&run.spec.replay.jwt, masker.policy())?;
         let traits = RunTraits {
             has_database: run.spec.database.is_some(),
-            has_message_sink: !run.spec.egress.kafka_clusters.is_empty(),
+            has_message_sink: run.spec.egress.has_message_sink(),
             has_virtual_clock: run.spec.replay.virtual_clock,
         };
+        let measurements = host.measurements.get_measurements(run.id);
         let comparator = Comparator::new(&run.spec.compare, Arc::new(masker.clone()), traits)
-            .with_token_verifier(signer.create_token_verifier());
+            .with_profile(measurements.profile.clone())
+            .with_secret_finder(
+                signer.create_secret_finder([&control.config, &run.spec.candidate.config]),
+            );
         Ok(Rc::new(Self {
             name: name.into(),
+            slots: Cell::default(),
             decoder: RefCell::new(host.log.create_decoder()?),
             declared_hosts: DeclaredHosts::new(&masker, &run.spec.egress),
             boolean_masker: RefCell::new(masker.clone()),
@@ -106,39 +149,70 @@ impl RunContext {
             } else {
                 comparator
             },
+            measurements,
             signer,
             context_free_recordings: RefCell::default(),
             withdrawn_routes: RefCell::new(run.withdrawn_routes.clone()),
             uncorrelated_recordings: Rc::default(),
             has_correlated_calls: Cell::new(false),
-            has_store_writes: Cell::new(false),
             routes: RefCell::default(),
             has_uncorrelated_calls: Cell::new(false),
-            session_sandbox_count: Cell::new(0),
             replay_position: Cell::new(run.start),
             summary: Rc::default(),
             input_changes: RefCell::default(),
+            local_inputs,
             cleared_booleans: RefCell::default(),
+            secret_arguments: [("command".into(), secret_lines)].into(),
             failure: RefCell::default(),
             failure_signal: Notify::new(),
+            control,
             run,
         }))
     }
 
-    pub fn get_service(&self, side: Side) -> Option<&NamedService> {
+    pub fn get_service(&self, side: Side) -> &NamedService {
         match side {
-            Side::Candidate => Some(&self.run.spec.candidate),
-            Side::Control => self.run.spec.control.as_ref(),
+            Side::Candidate => &self.run.spec.candidate,
+            Side::Control => &self.control,
+        }
+    }
+
+    /// Returns the parts of a sandbox's specification that both sides share.
+    pub fn build_sandbox_spec(&self) -> SandboxSpec {
+        let run = &self.run.spec;
+        SandboxSpec {
+            egress: run.egress.clone(),
+            store_addresses: run.database.iter().flat_map(DatabaseConfig::list_addresses).collect(),
+            authority: Some(self.host.executor_authority.clone()),
+            ..self.host.sandbox_spec.clone()
+        }
+    }
+
+    pub fn convert_state_error(&self, side: Side, error: StateError) -> ReplayError {
+        let cause = self.scrub_output(side, &error.to_string());
+        match error {
+            StateError::Storage(_) => ReplayError::Storage { side, cause },
+            _ => ReplayError::Environment { side, cause },
+        }
+    }
+
+    /// Adds the database connections of `side` to the summary.
+    pub fn count_connections(&self, side: Side, counts: &[ConnectionCount]) {
+        for ConnectionCount { role, database, count } in counts {
+            let name = [role, database].map(|text| self.scrub_text(text)).join("@");
+            self.summary.borrow_mut().add_database_connections(side, &name, *count);
         }
     }
 
     /// Returns `text` from the sandbox of `side`, without sensitive values or those of its `environment`.
     pub fn scrub_output(&self, side: Side, text: &str) -> String {
-        let service = self.get_service(side).map(|service| &service.config);
-        let services = service.into_iter().chain(self.run.spec.egress.services.values());
-        let hide =
-            |text: String, service: &ServiceConfig| hide_environment(&text, &service.environment);
-        self.scrub_text(&services.fold(text.into(), hide))
+        let service = &self.get_service(side).config;
+        let services = [service].into_iter().chain(self.run.spec.egress.services.values());
+        let environments =
+            services.flat_map(ServiceConfig::iter_environments).chain([&self.secret_arguments]);
+        self.scrub_text(
+            &environments.fold(text.into(), |text: String, it| hide_environment(&text, it)),
+        )
     }
 
     pub fn decode_record(&self, record: &Record) -> Result<Capture, FormatError> {
@@ -244,7 +318,7 @@ impl RunContext {
         }
     }
 
-    fn count_cleared_booleans(&self, names: Vec<String>) {
+    pub fn count_cleared_booleans(&self, names: Vec<String>) {
         for name in names {
             let (kind, name) = (UncomparedKind::ClearedBoolean, self.scrub_text(&name));
             self.summary.borrow_mut().add_uncompared_effect(Side::Candidate, kind, &name, 1);

@@ -5,22 +5,25 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shadowtee_capture::{CaptureId, DropReason, SLOT_COUNT, SessionHash, SessionId, Slot};
+use shadowtee_capture::{
+    CaptureId, DropReason, SLOT_COUNT, SessionHash, SessionId, Slot, Timestamp,
+};
 use shadowtee_cluster::{Generation, Run};
 use shadowtee_config::{Config, WorkerConfig};
-use shadowtee_diff::{Measuring, Reexecution, SessionState};
 use shadowtee_log::TimeRange;
 use shadowtee_rpc::Transport;
-use shadowtee_verdict::{Comparison, Stage, VerdictKind};
+use shadowtee_verdict::Comparison;
 use tokio::task::LocalSet;
 
 use crate::context::RunContext;
-use crate::exclusive::{Lane, SessionJob, SessionReplayer, SessionTarget, Subject};
+use crate::engine::Engine;
 use crate::generations::{filter_generations, select_generation};
 use crate::history::MAX_LATENCY;
 use crate::intake::RecordedRequest;
-use crate::patches::Patches;
+use crate::rotation::add_rotated_requests;
 use crate::run_log::RunLog;
+use crate::session::Session;
+use crate::subject::Subject;
 use crate::{Host, ReplayError};
 
 /// The result of one request.
@@ -54,7 +57,8 @@ pub async fn replay_session(
     transport: &Transport,
     replay: SessionReplay,
 ) -> Result<Vec<RequestResult>, ReplayError> {
-    let SessionReplay { run, generations, session, directory } = replay;
+    let SessionReplay { mut run, generations, session, directory } = replay;
+    run.spec.replay.executor_count = 1;
     let buffer_bytes = WorkerConfig::default().buffer_bytes;
     let host = Arc::new(Host::open(config, config_path, transport, directory, buffer_bytes)?);
     let log = RunLog { client: host.log.clone(), call_window: run.spec.replay.call_window };
@@ -73,33 +77,18 @@ pub async fn replay_session(
     let replay = async {
         let requests = fetch_requests(&log, session, range).await?;
         load_shared_recordings(&context, &log, &requests).await?;
-        compare_requests(&context, &log, &catalog, requests).await
+        let Some(start) = requests.first().map(RecordedRequest::timestamp) else {
+            return Ok(Vec::new());
+        };
+        let generation = select_generation(catalog.iter(), start);
+        let engine = Engine::start(context.clone(), generation, start - Duration::from_nanos(1));
+        compare_sessions(&context, &Box::pin(engine).await?, generation, &[requests]).await
     };
     tasks.run_until(context.supervise(replay)).await
 }
 
-/// Returns the job that gives each of a session's `requests` a verdict.
-pub(crate) fn build_job(
-    context: &RunContext,
-    generation: Option<&Generation>,
-    requests: &[RecordedRequest],
-) -> SessionJob {
-    let to_target = |request: &RecordedRequest| SessionTarget {
-        has_lane_result: false,
-        may_need_own_rows: false,
-        min_wait: Duration::ZERO,
-        were_sides_equal: false,
-        is_ordered_by_end: false,
-        request: request.clone(),
-        discontinuity: None,
-        first_wait: Duration::ZERO,
-        measuring: Measuring::IfDue,
-    };
-    SessionJob::new(context, generation.cloned(), requests.iter().map(to_target).collect())
-}
-
 /// Returns the session's requests in `range`.
-pub(crate) async fn fetch_requests(
+async fn fetch_requests(
     log: &RunLog,
     session: SessionId,
     range: TimeRange,
@@ -110,9 +99,33 @@ pub(crate) async fn fetch_requests(
     let records = log.fetch_session_captures(&keys, range).await?.records;
     let mut requests: Vec<_> =
         records.into_iter().filter_map(RecordedRequest::from_record).collect();
+    add_rotated_requests(log, &mut requests, range).await?;
     let Some(first) = requests.first().cloned() else { return Ok(requests) };
     log.fetch_calls(&mut requests, first.timestamp() - MAX_LATENCY).await?;
     Ok(requests)
+}
+
+/// Fetches each of `sessions` through its timestamp. Returns the generation of the earliest, and those sessions
+/// on it that have a request, in order.
+pub(crate) async fn fetch_sessions(
+    log: &RunLog,
+    run: &Run,
+    generations: &[Generation],
+    sessions: &[(SessionId, Timestamp)],
+) -> Result<(Option<Generation>, Vec<Vec<RecordedRequest>>), ReplayError> {
+    let mut fetched = Vec::new();
+    for &(session, through) in sessions {
+        fetched.push(fetch_requests(log, session, TimeRange { after: run.start, through }).await?);
+    }
+    fetched.retain(|requests| !requests.is_empty());
+    fetched.sort_by_key(|requests| requests[0].timestamp());
+    let catalog = filter_generations(run, generations)?;
+    let find_generation = |requests: &Vec<RecordedRequest>| {
+        select_generation(catalog.iter(), requests[0].timestamp()).cloned()
+    };
+    let generation = fetched.first().and_then(find_generation);
+    fetched.retain(|requests| find_generation(requests) == generation);
+    Ok((generation, fetched))
 }
 
 pub(crate) async fn load_shared_recordings(
@@ -138,51 +151,51 @@ pub(crate) async fn load_shared_recordings(
     Ok(())
 }
 
-/// Executes `requests` in a session replay and in a lane. The lane's result counts if it is conclusive,
-/// unless the replay reproduces production and shows a mismatch.
-async fn compare_requests(
-    context: &Rc<RunContext>,
-    log: &RunLog,
-    catalog: &[Generation],
-    requests: Vec<RecordedRequest>,
+/// Returns the results of [`execute_sessions`].
+pub(crate) async fn compare_sessions(
+    context: &RunContext,
+    engine: &Engine,
+    generation: Option<&Generation>,
+    sessions: &[Vec<RecordedRequest>],
 ) -> Result<Vec<RequestResult>, ReplayError> {
-    let Some(start) = requests.first().map(RecordedRequest::timestamp) else {
-        return Ok(Vec::new());
+    let mut results = Vec::new();
+    let add_result = |id, result: crate::engine::RequestResult| {
+        results.push(result.map(|compared| compared.comparison).map_err(|reason| (id, reason)));
     };
-    let generation = select_generation(catalog.iter(), start);
-    let mut job = build_job(context, generation, &requests);
-    let mut lane = match generation {
-        Some(generation) => {
-            Some(Lane::start(context, generation, start).await?).filter(Lane::has_change_log)
-        }
-        None => None,
-    };
-    let mut replayer = SessionReplayer::new(context.clone(), log.clone());
-    while !job.is_finished() {
-        replayer.make_pass(&mut job, || {}).await?;
+    execute_sessions(context, engine, generation, sessions, add_result).await?;
+    Ok(results)
+}
+
+/// Executes the requests of `sessions` on `engine`, one at a time and in production's order. No session may
+/// be empty.
+pub(crate) async fn execute_sessions(
+    context: &RunContext,
+    engine: &Engine,
+    generation: Option<&Generation>,
+    sessions: &[Vec<RecordedRequest>],
+    mut handle_result: impl FnMut(CaptureId, crate::engine::RequestResult),
+) -> Result<(), ReplayError> {
+    let lease = Rc::new(generation.map(|it| it.id));
+    let snapshot_time = generation.map(|it| it.timestamp).unwrap_or_default();
+    let mut requests = Vec::new();
+    for own_requests in sessions {
+        let session =
+            Rc::new(Session::new(lease.clone(), own_requests[0].timestamp(), snapshot_time));
+        requests.extend(own_requests.iter().map(|request| (request, session.clone())));
     }
-    let (comparator, mut patches, mut causes) =
-        (&context.comparator, Patches::default(), SessionState::default());
-    let mut comparisons = Vec::new();
-    for (request, result) in requests.iter().zip(job.into_results()) {
-        let mut result = result.ok().map(|result| (result, Stage::Session));
-        if let Some((lane, subject)) =
-            lane.as_mut().zip(Subject::load(context, log, request).await?)
-            && let Some(found) = lane.execute(&subject, &patches).await?
-        {
-            patches.extend(found.patches.unwrap_or_default(), found.committed_at);
-            let is_decisive = |(result, _): &(Reexecution, Stage)| {
-                result.is_reproduced() && result.get_verdict(comparator) == VerdictKind::Mismatch
-            };
-            let is_conclusive =
-                !matches!(found.reexecution.get_verdict(comparator), VerdictKind::Inconclusive(_));
-            if result.as_ref().is_none_or(|result| is_conclusive && !is_decisive(result)) {
-                result = Some((found.reexecution, Stage::PointInTime));
+    requests.sort_by_key(|(request, _)| request.timestamp());
+    let log = &context.get_log();
+    for (request, session) in requests {
+        context.replay_position.set(request.timestamp());
+        engine.run_maintenance(request.timestamp() - Duration::from_nanos(1), true);
+        let result = match Subject::load(context, log, request).await? {
+            Some(subject) => {
+                Box::pin(engine.replay_request((&subject, &session), request.continuity, None))
+                    .await?
             }
-        }
-        let comparison = result
-            .map(|(result, stage)| Comparison { stage, ..result.finish(comparator, &mut causes) });
-        comparisons.push(comparison.ok_or((request.record.header.id, DropReason::Unreplayable)));
+            None => Err(DropReason::Unreplayable),
+        };
+        handle_result(request.record.header.id, result);
     }
-    Ok(comparisons)
+    Ok(())
 }

@@ -49,7 +49,7 @@ pub enum ReplayError {
     },
     /// `run start` had another key than the worker.
     #[error(
-        "the key in {} does not decrypt the run's environment variable {variable}; \
+        "the key in {} does not decrypt the run's value of {variable}; \
          start the run on a host that has the cluster's key file",
         key_file.display()
     )]
@@ -62,6 +62,9 @@ pub enum ReplayError {
     /// The keys for JSON Web Tokens cannot be generated.
     #[error(transparent)]
     SigningKeys(#[from] KeyGenerationError),
+    /// The sandboxes' certificate authority cannot be generated.
+    #[error("cannot generate the sandboxes' certificate authority: {0}")]
+    Authority(String),
     /// A decoder cannot be allocated.
     #[error(transparent)]
     Format(#[from] FormatError),
@@ -71,6 +74,12 @@ pub enum ReplayError {
     /// The log does not have the run.
     #[error("run {0} is not open in the log")]
     UnknownRun(RunId),
+    /// An earlier release started the run without a control.
+    #[error(
+        "run {0} has no control: set replay.control to the version that production runs, then run \
+         `shadowtee run stop {0} --cancel` and `shadowtee run start --range-of {0}`"
+    )]
+    NoControl(RunId),
     /// The run has a database but no snapshot.
     #[error("no snapshot has the run's masking fingerprint; run `shadowtee snapshot create`")]
     NoGeneration,
@@ -129,6 +138,9 @@ pub enum ReplayError {
         /// The database's message.
         cause: String,
     },
+    /// An execution needs another source of state.
+    #[error(transparent)]
+    Fallback(crate::engine::Fallback),
     /// A task panicked.
     #[error("a replay task panicked; see the worker's log")]
     Panicked,
@@ -138,18 +150,6 @@ impl ReplayError {
     /// Whether a replayed request may have caused the error.
     pub(crate) fn is_environment_failure(&self) -> bool {
         matches!(self, Self::Environment { .. } | Self::Restart { .. } | Self::Panicked)
-    }
-
-    /// Whether the error concerns only one pair of sandboxes.
-    pub(crate) fn is_sandbox_failure(&self) -> bool {
-        matches!(
-            self,
-            Self::Environment { .. }
-                | Self::Restart { .. }
-                | Self::Startup { .. }
-                | Self::Storage { .. }
-                | Self::GenerationLost { .. }
-        )
     }
 
     /// Whether to start the partition again at once, on new overlays.

@@ -2,22 +2,22 @@
 //! rules, and with production's version on both sides. Nothing is committed.
 
 use std::cell::Cell;
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::time::Duration;
 
-use shadowtee_capture::{Capture, CaptureId, SessionId, Timestamp};
+use shadowtee_capture::{Capture, CaptureId, CaptureKind, Record, SessionId, Timestamp};
 use shadowtee_cluster::{Generation, Run};
 use shadowtee_config::{CompareRule, Config, WorkerConfig};
-use shadowtee_diff::SessionState;
-use shadowtee_log::{LogClient, TimeRange};
+use shadowtee_log::LogClient;
 use shadowtee_rpc::Transport;
 use shadowtee_verdict::Comparison;
 use tokio::task::LocalSet;
 
 use crate::context::RunContext;
-use crate::debug::{build_job, fetch_requests, load_shared_recordings};
-use crate::exclusive::{SessionJob, SessionReplayer};
-use crate::generations::{filter_generations, select_generation};
+use crate::debug::{compare_sessions, fetch_sessions, load_shared_recordings};
+use crate::engine::Engine;
 use crate::intake::RecordedRequest;
 use crate::run_log::RunLog;
 use crate::{Host, ReplayError};
@@ -25,7 +25,7 @@ use crate::{Host, ReplayError};
 /// How an experiment's inputs differ from the saved ones.
 #[derive(Default)]
 pub struct InputChanges {
-    /// Executed in each new shadow database, before its service starts.
+    /// Executed in a copy of the snapshot's first database, before any migration.
     pub sql: String,
     /// Applied to each decoded request and recorded call.
     #[allow(clippy::type_complexity)]
@@ -41,6 +41,8 @@ pub struct ExperimentRunner<'a> {
     run: Run,
     generation: Option<Generation>,
     sessions: Vec<Vec<RecordedRequest>>,
+    /// The calls without a parent, unless they are read from the log.
+    shared_calls: Option<Vec<Record>>,
 }
 
 impl<'a> ExperimentRunner<'a> {
@@ -53,25 +55,50 @@ impl<'a> ExperimentRunner<'a> {
         sessions: &[(SessionId, Timestamp)],
         directory: PathBuf,
     ) -> Result<Self, ReplayError> {
-        run.spec.candidate = run.spec.control.clone().unwrap_or(run.spec.candidate);
+        run.spec.candidate = run.spec.control.clone().ok_or(ReplayError::NoControl(run.id))?;
         let client = LogClient::new(transport, config);
         let log = RunLog { client, call_window: run.spec.replay.call_window };
-        let mut fetched = Vec::new();
-        for &(session, through) in sessions {
-            fetched.push(
-                fetch_requests(&log, session, TimeRange { after: run.start, through }).await?,
-            );
-        }
-        fetched.retain(|requests| !requests.is_empty());
-        fetched.sort_by_key(|requests| requests[0].timestamp());
-        let catalog = filter_generations(&run, generations)?;
-        let find_generation = |requests: &Vec<RecordedRequest>| {
-            select_generation(catalog.iter(), requests[0].timestamp()).cloned()
-        };
-        let generation = fetched.first().and_then(find_generation);
-        fetched.retain(|requests| find_generation(requests) == generation);
+        let (generation, sessions) = fetch_sessions(&log, &run, generations, sessions).await?;
         let context_count = Cell::new(0);
-        Ok(Self { node, directory, context_count, log, run, generation, sessions: fetched })
+        Ok(Self {
+            node,
+            directory,
+            context_count,
+            log,
+            run,
+            generation,
+            sessions,
+            shared_calls: None,
+        })
+    }
+
+    /// Takes requests and calls from `records`, which no log has. Each request is a session of its own.
+    pub fn from_records(
+        node @ (config, _, transport): (&'a Config, &'a Path, &'a Transport),
+        run: Run,
+        generation: Option<Generation>,
+        records: Vec<Record>,
+        directory: PathBuf,
+    ) -> Self {
+        let (mut requests, mut shared_calls) = (Vec::new(), Vec::new());
+        let mut calls = HashMap::<_, Vec<_>>::new();
+        for record in records {
+            match record.header.kind {
+                CaptureKind::Inbound { .. } => {
+                    requests.extend(RecordedRequest::from_record(record))
+                }
+                CaptureKind::Call { parent } => calls.entry(parent).or_default().push(record),
+                _ => shared_calls.push(record),
+            }
+        }
+        let sessions = Vec::from_iter(requests.into_iter().map(|request| {
+            let calls = calls.remove(&request.record.header.id).unwrap_or_default();
+            vec![RecordedRequest { calls, ..request }]
+        }));
+        let client = LogClient::new(transport, config);
+        let log = RunLog { client, call_window: run.spec.replay.call_window };
+        let (context_count, shared_calls) = (Cell::new(0), Some(shared_calls));
+        Self { node, directory, context_count, log, run, generation, sessions, shared_calls }
     }
 
     /// Creates a context that shares no database image with another.
@@ -92,49 +119,46 @@ impl<'a> ExperimentRunner<'a> {
         Ok(records.filter_map(|record| decoder.decode(record).ok()).collect())
     }
 
-    /// Replays the requests that `is_selected` accepts, after their sessions' earlier ones,
-    /// with `changes` and further `rules`. Returns
-    /// the comparisons of the requests that got a verdict in `max_pass_count` passes.
+    /// Replays the requests that `is_selected` accepts, after their sessions' earlier ones, with `changes`
+    /// and further `rules`. Returns the comparisons of those that got a verdict.
+    ///
+    /// The change log is not used, since its rows would bring back the values that `changes` replaces.
     pub async fn run_experiment(
         &self,
         is_selected: impl Fn(CaptureId) -> bool,
         changes: InputChanges,
         rules: Vec<CompareRule>,
-        max_pass_count: usize,
     ) -> Result<Vec<Comparison>, ReplayError> {
         let mut run = self.run.clone();
+        run.spec.replay.executor_count = 1;
         run.spec.compare.rules.extend(rules);
         let context = self.create_context(run)?;
         context.input_changes.replace(changes);
-        let mut requests = self.sessions.concat();
+        let is_target = |request: &RecordedRequest| is_selected(request.record.header.id);
+        let sessions = self.sessions.iter().filter_map(|requests| {
+            Some(requests[..=requests.iter().rposition(is_target)?].to_vec())
+        });
+        let sessions = Vec::from_iter(sessions);
+        let mut requests = sessions.concat();
         requests.sort_by_key(RecordedRequest::timestamp);
-        let generation = self.generation.as_ref();
-        let mut sessions = self.sessions.clone();
-        sessions.iter_mut().for_each(|all| all.retain(|it| is_selected(it.record.header.id)));
-        sessions.retain(|targets| !targets.is_empty());
-        let mut jobs =
-            Vec::from_iter(sessions.iter().map(|it| build_job(&context, generation, it)));
+        let Some(first) = requests.first() else { return Ok(Vec::new()) };
+        let (generation, cursor) =
+            (self.generation.as_ref(), first.timestamp() - Duration::from_nanos(1));
         let replay = async {
-            load_shared_recordings(&context, &self.log, &requests).await?;
-            let mut replayer = SessionReplayer::new(context.clone(), self.log.clone());
-            // A session's second pass needs new sandboxes, which the others' then share.
-            for _ in 0..max_pass_count {
-                if jobs.iter().all(SessionJob::is_finished) {
-                    break;
+            match &self.shared_calls {
+                Some(calls) => {
+                    context
+                        .has_correlated_calls
+                        .set(requests.iter().any(|it| !it.calls.is_empty()));
+                    calls.iter().for_each(|record| context.add_shared_recording(record));
                 }
-                for job in jobs.iter_mut().filter(|job| !job.is_finished()) {
-                    replayer.make_pass(job, || {}).await?;
-                }
+                None => load_shared_recordings(&context, &self.log, &requests).await?,
             }
-            Ok(())
+            let engine = Engine::start_on_snapshot(context.clone(), generation, cursor);
+            compare_sessions(&context, &Box::pin(engine).await?, generation, &sessions).await
         };
-        LocalSet::new().run_until(context.supervise(replay)).await?;
-        let mut comparisons = Vec::new();
-        for job in jobs {
-            let (comparator, mut state) = (&context.comparator, SessionState::default());
-            let reexecutions = job.into_results().flatten();
-            comparisons.extend(reexecutions.map(|found| found.finish(comparator, &mut state)));
-        }
-        Ok(comparisons)
+        let results = LocalSet::new().run_until(context.supervise(replay)).await?;
+        let comparisons = results.into_iter().flatten();
+        Ok(comparisons.filter(|it| is_selected(it.verdict.capture_id)).collect())
     }
 }

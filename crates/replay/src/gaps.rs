@@ -73,7 +73,7 @@ impl GapTable {
     pub fn mark_request(&mut self, request: &mut RecordedRequest) {
         let timestamp = request.timestamp();
         self.advance(timestamp);
-        let own_gap = self.periods.iter().find_map(|gaps| gaps.get(&request.session).copied());
+        let own_gap = self.periods.iter().find_map(|gaps| gaps.get(&request.log_key.1).copied());
         let last_gap = own_gap.max(self.shard_gaps.untraced.find_last(timestamp));
         let last_gap = last_gap.filter(|&gap_at| timestamp <= gap_at + self.idle_timeout);
         request.continuity.last_gap_at = last_gap.unwrap_or_default();

@@ -1,17 +1,20 @@
 //! Finds the requests that a session made before a cursor, through the log's per-session index.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
+use bytes::Bytes;
 use foldhash::HashMap;
 use shadowtee_capture::{SessionId, Timestamp};
 use shadowtee_log::TimeRange;
 
 use crate::ReplayError;
 use crate::intake::RecordedRequest;
+use crate::rotation::add_previous_sessions;
 use crate::run_log::RunLog;
 use crate::session_table::SessionLimits;
 
-/// A session with more history than this is not rebuilt.
+/// A session with more history than this keeps only the headers of its requests in memory.
 const MAX_HISTORY_BYTES: usize = 32 << 20;
 /// A step of the search is at least this fraction of the earlier ones, which limits their number.
 const MIN_STEP_DIVISOR: u32 = 8;
@@ -27,10 +30,27 @@ pub(crate) struct SessionHistory {
     pub missing_through: Timestamp,
     /// The newest time at which a request of the session was dropped before it was saved.
     pub last_gap_at: Timestamp,
+    /// The session of the client's first cookie, if the history reaches back past a rotation.
+    pub first_session: Option<SessionId>,
 }
 
-/// Returns, for the session of each of `next_requests`, its requests at or before `cursor`.
+/// Returns, for the session of each of `next_requests`, its requests at or before `cursor`, and those
+/// with the client's earlier cookies. The keys are the sessions in [`RecordedRequest::log_key`].
 pub(crate) async fn fetch_histories(
+    log: &RunLog,
+    limits: SessionLimits,
+    next_requests: &[&RecordedRequest],
+    cursor: Timestamp,
+) -> Result<HashMap<SessionId, SessionHistory>, ReplayError> {
+    let is_near = |next: &&RecordedRequest| next.timestamp() <= cursor + limits.idle_timeout;
+    let near_requests = Vec::from_iter(next_requests.iter().copied().filter(is_near));
+    let mut histories = fetch_key_histories(log, limits, &near_requests, cursor).await?;
+    Box::pin(add_previous_sessions(log, limits, next_requests, &mut histories)).await?;
+    Ok(histories)
+}
+
+/// Like [`fetch_histories`], without following rotations.
+pub(crate) async fn fetch_key_histories(
     log: &RunLog,
     limits: SessionLimits,
     next_requests: &[&RecordedRequest],
@@ -38,6 +58,8 @@ pub(crate) async fn fetch_histories(
 ) -> Result<HashMap<SessionId, SessionHistory>, ReplayError> {
     let mut histories: HashMap<SessionId, SessionHistory> = HashMap::default();
     let mut unfinished = next_requests.to_vec();
+    let ends =
+        HashMap::from_iter(next_requests.iter().map(|next| (next.log_key.1, next.timestamp())));
     // The search goes little further back than a request can be, since older spans may be in a store
     // that is down. `needed_from` is the oldest time that can continue an unfinished session.
     let first_timestamp = next_requests.iter().map(|next| next.timestamp()).min();
@@ -45,13 +67,14 @@ pub(crate) async fn fetch_histories(
         (cursor, first_timestamp.unwrap_or(cursor) - limits.idle_timeout);
     while !unfinished.is_empty() && through > cursor - limits.max_age {
         let range = plan_step(cursor, through, needed_from);
-        let keys: Vec<_> =
-            unfinished.iter().map(|next| (next.record.header.slot, next.session)).collect();
+        let keys = Vec::from_iter(unfinished.iter().map(|next| next.log_key));
         let lookup = log.fetch_session_captures(&keys, range).await?;
-        for request in lookup.records.into_iter().rev().filter_map(RecordedRequest::from_record) {
+        let requests = lookup.records.into_iter().rev().filter_map(RecordedRequest::from_record);
+        for request in requests.filter(|request| request.timestamp() <= ends[&request.session]) {
             histories.entry(request.session).or_default().requests.push(request);
         }
-        for gap in lookup.session_gaps {
+        histories.values_mut().for_each(|history| remove_payloads(&mut history.requests));
+        for gap in lookup.session_gaps.iter().filter(|gap| gap.timestamp <= ends[&gap.session]) {
             let history = histories.entry(gap.session).or_default();
             history.last_gap_at = history.last_gap_at.max(gap.timestamp);
         }
@@ -59,7 +82,7 @@ pub(crate) async fn fetch_histories(
         let searched_after = lookup.purged_through.map_or(range.after, |time| time.min(through));
         unfinished.retain(|next| {
             let newest_first =
-                histories.get(&next.session).map_or(&[][..], |found| &found.requests);
+                histories.get(&next.log_key.1).map_or(&[][..], |found| &found.requests);
             let mut started_at = next.timestamp();
             for request in newest_first {
                 if request.timestamp() + limits.idle_timeout < started_at {
@@ -67,12 +90,10 @@ pub(crate) async fn fetch_histories(
                 }
                 started_at = request.timestamp();
             }
-            let is_too_long = newest_first.iter().map(RecordedRequest::byte_count).sum::<usize>()
-                > MAX_HISTORY_BYTES;
             let may_continue = searched_after + limits.idle_timeout >= started_at;
-            let is_cut_off = may_continue && (is_too_long || lookup.purged_through.is_some());
+            let is_cut_off = may_continue && lookup.purged_through.is_some();
             if is_cut_off {
-                histories.entry(next.session).or_default().missing_through = searched_after;
+                histories.entry(next.log_key.1).or_default().missing_through = searched_after;
             }
             if may_continue && !is_cut_off {
                 needed_from = needed_from.min(started_at - limits.idle_timeout);
@@ -84,7 +105,7 @@ pub(crate) async fn fetch_histories(
 
     let mut requests = Vec::new();
     for next in next_requests {
-        let Some(history) = histories.get_mut(&next.session) else { continue };
+        let Some(history) = histories.get_mut(&next.log_key.1) else { continue };
         let timestamps: Vec<_> =
             history.requests.iter().rev().map(RecordedRequest::timestamp).collect();
         let start_index = limits.find_session_start(&timestamps, next.timestamp());
@@ -105,6 +126,34 @@ pub(crate) async fn fetch_histories(
         histories.entry(request.session).or_default().requests.push(request);
     }
     Ok(histories)
+}
+
+/// The oldest request keeps its payload, which names the client's previous cookie.
+fn remove_payloads(newest_first: &mut [RecordedRequest]) {
+    if newest_first.iter().map(RecordedRequest::byte_count).sum::<usize>() > MAX_HISTORY_BYTES
+        && let Some((oldest, others)) = newest_first.split_last_mut()
+    {
+        // It shares an allocation with the others.
+        oldest.record.payload = Bytes::copy_from_slice(&oldest.record.payload);
+        others.iter_mut().for_each(|request| request.record.payload = Bytes::new());
+    }
+}
+
+/// Returns `request` with its payload, unless retention has purged that.
+pub(crate) async fn restore_payload<'a>(
+    log: &RunLog,
+    request: &'a RecordedRequest,
+) -> Result<Cow<'a, RecordedRequest>, ReplayError> {
+    let mut request = Cow::Borrowed(request);
+    if request.record.payload.is_empty() {
+        let (id, through) = (request.record.header.id, request.timestamp());
+        let instant = TimeRange { after: through - Duration::from_nanos(1), through };
+        let records =
+            Box::pin(log.fetch_session_captures(&[request.log_key], instant)).await?.records;
+        let record = records.into_iter().find(|record| record.header.id == id);
+        request.to_mut().record.payload = record.map(|record| record.payload).unwrap_or_default();
+    }
+    Ok(request)
 }
 
 /// Returns the next range of a search that has got from `cursor` back to `through`, and needs `needed_from`.

@@ -12,11 +12,12 @@ use shadowtee_database::SnapshotStore;
 use shadowtee_log::LogClient;
 use shadowtee_masking::Key;
 use shadowtee_rpc::Transport;
-use shadowtee_sandbox::SandboxSpec;
+use shadowtee_sandbox::{CertificateAuthority, SandboxSpec};
 
 use crate::ReplayError;
+use crate::engine::StateServers;
 use crate::instance::ImageCache;
-use crate::processors::ProcessorMonitor;
+use crate::measurements::MeasurementRegistry;
 
 const OVERLAY_DIRECTORY: &str = "overlays";
 const LOG_DIRECTORY: &str = "logs";
@@ -31,10 +32,12 @@ pub(crate) struct Host {
     pub controller: ControllerClient,
     pub snapshots: SnapshotStore,
     pub images: ImageCache,
+    pub state_servers: StateServers,
+    pub measurements: MeasurementRegistry,
+    /// Every executor trusts it, since a state server has one certificate for all of them.
+    pub executor_authority: CertificateAuthority,
     /// The parts of a sandbox's specification that do not depend on the run.
     pub sandbox_spec: SandboxSpec,
-    pub processor_count: usize,
-    pub spare_processors: ProcessorMonitor,
     directory: PathBuf,
     _directory_lock: File,
     overlay_count: AtomicU64,
@@ -87,12 +90,14 @@ impl Host {
             controller: ControllerClient::new(config, transport),
             snapshots: SnapshotStore::new(config),
             images: ImageCache::default(),
+            state_servers: StateServers::default(),
+            measurements: MeasurementRegistry::default(),
+            executor_authority: CertificateAuthority::generate()
+                .map_err(|error| ReplayError::Authority(error.to_string()))?,
             sandbox_spec: SandboxSpec {
                 image_directory: Some(directory.join("images")),
                 ..SandboxSpec::from_config(config, config_path)
             },
-            spare_processors: ProcessorMonitor::default(),
-            processor_count: std::thread::available_parallelism().map_or(1, usize::from),
             directory,
             _directory_lock: directory_lock,
             overlay_count: AtomicU64::new(0),

@@ -17,11 +17,17 @@ use crate::gaps::Continuity;
 /// to another partition, or is slow and has its calls fetched from the log.
 pub(crate) const CALL_RETENTION: Duration = Duration::from_secs(30);
 
+/// What the log indexes a session by.
+pub(crate) type SessionLogKey = (Slot, SessionId);
+
 /// An inbound record with the records of its calls, in order.
 #[derive(Clone, Debug)]
 pub(crate) struct RecordedRequest {
     pub record: Record,
+    /// After a rotation of the cookie, the session of the client's first cookie.
     pub session: SessionId,
+    /// The session under which the log stores it.
+    pub log_key: SessionLogKey,
     pub call_slot: Slot,
     pub calls: Vec<Record>,
     /// Retention has purged the calls up to this timestamp.
@@ -34,6 +40,7 @@ impl RecordedRequest {
     pub fn from_record(record: Record) -> Option<Self> {
         let CaptureKind::Inbound { session, call_slot } = record.header.kind else { return None };
         Some(Self {
+            log_key: (record.header.slot, session),
             record,
             session,
             call_slot,
@@ -41,6 +48,12 @@ impl RecordedRequest {
             purged_through: Timestamp(0),
             continuity: Continuity::default(),
         })
+    }
+
+    /// Makes the request, and so its verdict, a part of `session`.
+    pub fn set_session(&mut self, session: SessionId) {
+        self.session = session;
+        self.record.header.kind = CaptureKind::Inbound { session, call_slot: self.call_slot };
     }
 
     pub fn timestamp(&self) -> Timestamp {
@@ -105,6 +118,11 @@ impl Intake {
             self.requests.push_back(request);
             self.byte_count += size;
         }
+    }
+
+    /// Returns the timestamp of the oldest request that has not been released.
+    pub fn get_next_time(&self) -> Option<Timestamp> {
+        self.requests.front().map(RecordedRequest::timestamp)
     }
 
     /// Marks the earlier requests that `later` may have preceded in production.

@@ -5,26 +5,22 @@
 //!
 //! 1. `intake` joins it with its outbound calls.
 //! 2. The `session_table` puts it into a session. After a failover, `history` finds the session's
-//!    earlier requests, which are executed again.
+//!    earlier requests.
 //! 3. The `scheduler` starts it when its session's previous request has been answered.
-//! 4. The `concurrent` replay of the session's generation sends it to both sides, among others. If
-//!    they did what production did, it is a match.
-//! 5. Otherwise the `exclusive` stage executes it alone, until its rounds decide the verdict.
-//! 6. The verdict is committed with the cursor, under the partition's epoch.
+//! 4. The `engine` of the session's generation executes it on both sides, until its rounds decide the verdict.
+//! 5. The verdict is committed with the cursor, under the partition's epoch.
 //!
-//! `intake`, `session_table`, `scheduler`, the pool of unowned effects and the search for a state do
-//! no I/O and read no clock.
+//! `intake`, `session_table`, `scheduler` and the search for a state do no I/O and read no clock.
 
 mod allocator;
-mod background;
+mod answer_delays;
 mod cleared_booleans;
-mod concurrent;
 mod content_coding;
 mod context;
 mod credentials;
 mod debug;
+mod engine;
 mod error;
-mod exclusive;
 mod experiment;
 mod gaps;
 mod generations;
@@ -33,20 +29,20 @@ mod host;
 mod http_client;
 mod instance;
 mod intake;
+mod measurements;
 mod partition;
-mod patches;
 mod policy_history;
-mod processors;
 mod recordings;
 mod request;
+mod rotation;
 mod routes;
 mod rpc;
 mod run_log;
 mod scheduler;
 mod session;
 mod session_table;
-mod slow_calls;
-mod stub_writes;
+mod subject;
+mod test_file;
 mod values;
 mod worker;
 
@@ -56,4 +52,8 @@ pub use crate::error::ReplayError;
 pub use crate::experiment::{ExperimentRunner, InputChanges};
 use crate::host::Host;
 pub use crate::instance::store::*;
+pub use crate::test_file::{
+    Export, ExportRequest, RequestOutcome, TestFile, TestFileError, TestResults, export_sessions,
+    replay_test_file,
+};
 pub use crate::worker::run_worker;

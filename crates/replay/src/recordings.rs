@@ -23,6 +23,9 @@ const INDEX_ENTRY_BYTES: usize = 96;
 const LOOKUP_VALUE_COUNT: usize = 4;
 /// How many recordings one lookup yields on each side of the request's start.
 const MAX_LOOKUP_COUNT: usize = 64;
+/// A value of the call counts this much more than one of its request. Other requests' calls about the same
+/// order have the request's values too.
+const CALL_VALUE_WEIGHT: usize = 4;
 /// A call that is made just before a response may reach the recorder this much later.
 const TIME_MARGIN: Duration = Duration::from_millis(5);
 
@@ -223,25 +226,11 @@ impl UncorrelatedRecordings {
             let Capture { header, latency, .. } = &*entry.recording;
             let was_in_flight = search.in_flight.contains(&(header.timestamp - *latency));
             // Time decides only where no value does.
-            let weight = shared.chain(related).map(weigh).sum::<usize>()
+            let weight = CALL_VALUE_WEIGHT * shared.map(weigh).sum::<usize>()
+                + related.map(weigh).sum::<usize>()
                 + (usize::from(was_in_flight) << 17);
             (weight, Reverse(header.timestamp))
         });
         best.map(|entry| entry.recording.clone())
-    }
-
-    /// Whether a recording in the window that `is_available` accepts is the only one of its route
-    /// with one of the request's values.
-    pub fn has_related_recording(
-        &self,
-        search: &RecordingSearch,
-        is_available: impl Fn(&Capture) -> bool,
-    ) -> bool {
-        self.routes.iter().any(|route| {
-            let holders = search.request_values.iter().filter_map(|hash| route.index.get(&hash));
-            (holders.filter(|keys| keys.len() == 1).flatten()).any(|key| {
-                search.window.contains(&key.0) && is_available(&route.entries[key].recording)
-            })
-        })
     }
 }

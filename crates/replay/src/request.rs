@@ -10,13 +10,25 @@ use crate::credentials::{AssumedSignature, SignatureChoice, restore_expired_toke
 use crate::http_client::WireRequest;
 
 pub(crate) struct PreparedRequest {
-    /// The candidate's, then the control's if the run has one.
+    /// The candidate's, then the control's.
     pub sides: Vec<(Request, WireRequest)>,
+    pub signature: SignatureChoice,
     /// What was assumed about a token that production refused.
     pub assumed_signature: Option<AssumedSignature>,
 }
 
 impl RunContext {
+    /// Returns `request`, a rewritten request of `capture`, with its encoding, unless it cannot be sent.
+    pub fn encode_request(
+        &self,
+        request: Request,
+        capture: &Capture,
+    ) -> Option<(Request, WireRequest)> {
+        let call_context = CallContext { parent: capture.header.id, slot: capture.header.slot };
+        let call = self.masker.policy().detect_call(&request);
+        WireRequest::new(&request, call, call_context).ok().map(|encoded| (request, encoded))
+    }
+
     /// Gives the request each side's `identifiers` and new signatures. Returns `None` if it cannot be sent.
     pub fn prepare_request(
         &self,
@@ -27,22 +39,17 @@ impl RunContext {
         let prepare = || {
             let Sides { candidate, control } =
                 self.comparator.rewrite_request(identifiers, capture);
-            let call_context = CallContext { parent: capture.header.id, slot: capture.header.slot };
             let time = self.get_replay_time(capture);
             let mut assumed_signature = None;
             let sign_request = |mut request: Request| {
                 restore_expired_tokens(&mut request, capture, &self.run.spec.replay.jwt);
                 assumed_signature =
                     self.signer.sign_request(&mut request, capture, time, signature);
-                let call = self.masker.policy().detect_call(&request);
-                WireRequest::new(&request, call, call_context)
-                    .map(|encoded| (request, encoded))
-                    .ok()
+                self.encode_request(request, capture)
             };
-            let requests =
-                [candidate].into_iter().chain(self.run.spec.control.as_ref().map(|_| control));
-            let sides = requests.map(sign_request).collect::<Option<_>>()?;
-            Some(PreparedRequest { sides, assumed_signature })
+            let sides =
+                [candidate, control].into_iter().map(sign_request).collect::<Option<_>>()?;
+            Some(PreparedRequest { sides, signature, assumed_signature })
         };
         catch_unwind(AssertUnwindSafe(prepare)).ok().flatten()
     }

@@ -7,14 +7,13 @@ use shadowtee_grpc::Call;
 use shadowtee_interceptor::{PendingCall, RefusalReason, Responder};
 use shadowtee_masking::Policy;
 
-use crate::content_coding::{decode_body, decode_call_body};
-use crate::slow_calls::AnswerDelay;
+use crate::answer_delays::AnswerDelay;
+use crate::content_coding::{decode_body, decode_call_body, mark_compression};
 
 /// Answers one outbound call in its own protocol.
 pub(crate) struct CallResponder {
     responder: Responder,
     call: Option<Call>,
-    delay: Option<AnswerDelay>,
 }
 
 impl CallResponder {
@@ -29,36 +28,33 @@ impl CallResponder {
         }
         match call.as_ref().map_or(Ok(None), |call| call.decode_request(&request, is_open)) {
             Ok(Some(decoded)) => {
-                (request.headers, request.body) = (decoded.headers, decoded.body.json.into())
+                (request.headers, request.body) = (decoded.headers, decoded.body.json.into());
+                mark_compression(&decoded.compression, &mut request.headers);
             }
             Ok(None) => decode_call_body(&mut request),
             Err(error) => mark_undecodable(error, &mut request.headers),
         }
-        Some((request, Self { responder, call, delay: None }))
+        Some((request, Self { responder, call }))
     }
 
-    /// Makes [`Self::answer`] take effect after `delay`. The sandbox is not idle until then.
-    pub fn with_delay(self, delay: Option<AnswerDelay>) -> Self {
+    /// Makes the interceptor wait for `delay` on the sandbox's virtual timers, so the sandbox can be idle.
+    pub fn with_virtual_delay(mut self, delay: Option<AnswerDelay>) -> Self {
         // A two-way stream is answered twice.
         let is_stream = self.call.as_ref().is_some_and(Call::is_bidirectional);
-        Self { delay: delay.filter(|_| !is_stream), ..self }
+        let AnswerDelay { head, body } = delay.filter(|_| !is_stream).unwrap_or_default();
+        self.responder.set_head_delay(head);
+        self.responder.set_body_duration(body);
+        self
     }
 
     /// Sends `outcome` of `recording`. A response that was redacted whole stays as it is.
-    pub fn answer(mut self, recording: &Capture, mut outcome: Outcome) {
+    pub fn answer(self, recording: &Capture, mut outcome: Outcome) {
         if let Some((call, response)) = self.call.zip(outcome.received_response_mut())
             && let Ok(encoded) = call.encode_response(response)
         {
             *response = encoded;
         }
-        let (id, latency) = (recording.header.id, recording.latency);
-        self.responder.set_body_duration(self.delay.unwrap_or_default().body);
-        let send_answer = move || self.responder.answer(id, &outcome, latency);
-        let Some(delay) = self.delay else { return send_answer() };
-        tokio::spawn(async move {
-            tokio::time::sleep(delay.head).await;
-            send_answer();
-        });
+        self.responder.answer(recording.header.id, &outcome, recording.latency);
     }
 
     pub fn refuse(self, reason: RefusalReason) {

@@ -17,7 +17,11 @@ use crate::policy_history::PolicyHistory;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const CONTEXT_FREE_PAGE_SIZE: u32 = 1024;
 /// How long a partition's start waits for the context-free calls before the newest page.
-const CONTEXT_FREE_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
+const CONTEXT_FREE_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// Of the calls before the newest page, this many are read of one route.
+const MAX_ROUTE_CALL_COUNT: usize = 4096;
+/// A route gets this much memory for such calls even if other routes have used up their share of the store.
+const MIN_ROUTE_BYTES: usize = 1 << 20;
 /// Covers the difference between the clocks of a gateway and a recorder.
 pub(crate) const CLOCK_MARGIN: Duration = Duration::from_secs(1);
 
@@ -100,8 +104,8 @@ impl RunLog {
         Ok(())
     }
 
-    /// Gives `context` the context-free recordings that were current at `through`. The log has no index by
-    /// route, so it is read backward, for at most [`CONTEXT_FREE_SEARCH_TIMEOUT`] after the first page.
+    /// Gives `context` the context-free recordings that were current at `through`. The log is read
+    /// backward, and skips each route that has had its share, so a busy one displaces no other.
     pub async fn load_context_free_recordings(
         &self,
         context: &RunContext,
@@ -113,29 +117,49 @@ impl RunLog {
         let mut policies = PolicyHistory::fetch(context, &history.fingerprint_periods).await;
         let history_start = policies.start;
         // Returns a page, and the end of the preceding one.
-        let fetch_page = async |page_end| {
+        let fetch_page = async |page_end, skipped_slots: &[Slot]| {
             let mut records = retry_call(async || {
-                self.client.get_context_free_calls(shard, page_end, CONTEXT_FREE_PAGE_SIZE).await
+                let max_count = CONTEXT_FREE_PAGE_SIZE;
+                self.client
+                    .get_context_free_calls_except(shard, page_end, max_count, skipped_slots)
+                    .await
             })
             .await?;
             records.retain(|record| record.header.timestamp > history_start);
             let next_end = records.first().map(|it| it.header.timestamp - Duration::from_nanos(1));
             Ok::<_, ReplayError>(next_end.map(|next_end| (records, next_end)))
         };
-        let Some((records, older_through)) = fetch_page(through).await? else { return Ok(()) };
+        let Some((records, older_through)) = fetch_page(through, &[]).await? else { return Ok(()) };
         let mut decode_usable = |record: &Record| {
             context.decode_record(record).ok().filter(|call| policies.admit_call(call))
         };
         let recordings = Vec::from_iter(records.iter().rev().filter_map(&mut decode_usable));
         recordings.into_iter().rev().for_each(|it| context.add_context_free_recording(it));
         let load_older_pages = async {
-            let mut page_end = older_through;
-            while let Some((records, next_end)) = fetch_page(page_end).await? {
+            let (mut page_end, mut skipped_slots) = (older_through, Vec::new());
+            let mut route_totals = HashMap::<Slot, (usize, usize)>::default();
+            while let Some((records, next_end)) = fetch_page(page_end, &skipped_slots).await? {
                 let mut store = context.context_free_recordings.borrow_mut();
-                let mut recordings = records.iter().rev().filter_map(&mut decode_usable);
-                if !recordings.all(|recording| store.try_add_older(recording.into(), older_through))
-                {
-                    break;
+                for record in records.iter().rev() {
+                    let slot = record.header.slot;
+                    if skipped_slots.contains(&slot) {
+                        continue;
+                    }
+                    let (call_count, byte_count) = route_totals.entry(slot).or_default();
+                    *call_count += 1;
+                    // Slot 0 has all routes that an earlier release saved.
+                    let mut has_capacity = *call_count < MAX_ROUTE_CALL_COUNT || slot.index() == 0;
+                    if let Some(recording) = decode_usable(record) {
+                        let is_guaranteed = *byte_count < MIN_ROUTE_BYTES;
+                        *byte_count += recording.estimate_size();
+                        match is_guaranteed {
+                            true => store.add(recording.into()),
+                            false => {
+                                has_capacity &= store.try_add_older(recording.into(), older_through)
+                            }
+                        }
+                    }
+                    skipped_slots.extend((!has_capacity).then_some(slot));
                 }
                 store.remove_before(older_through);
                 page_end = next_end;

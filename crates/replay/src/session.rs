@@ -1,17 +1,16 @@
 //! The state of one live session.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use shadowtee_capture::{DropReason, GenerationId, Timestamp};
+use foldhash::HashMap;
+use shadowtee_capture::{CaptureId, DropReason, GenerationId, Timestamp};
 use shadowtee_diff::SessionState;
 use shadowtee_verdict::InconclusiveReason;
 
+use crate::engine::{RequestResult, SessionMemory};
 use crate::gaps::Continuity;
-use crate::partition::RunnerId;
-use crate::patches::Patches;
-use crate::routes::RouteKey;
 
 /// Held by each session on a generation, which drains when the last one is dropped. The ID is
 /// `None` for a service without a database.
@@ -20,39 +19,22 @@ pub(crate) type GenerationLease = Rc<Option<GenerationId>>;
 #[derive(Default)]
 pub(crate) struct Session {
     pub generation: GenerationLease,
-    /// The identifiers that the concurrent replay generated, and the first causes of differences.
+    /// The first causes of its differences.
     pub identifiers: Rc<RefCell<SessionState>>,
-    pub patches: RefCell<Patches>,
-    /// Whether production's rows and `patches` may lack something that the candidate wrote.
-    pub has_unpatched_rows: Cell<bool>,
-    /// Whether that is so because no lane has executed a write.
-    pub has_write_without_lane: Cell<bool>,
-    /// Whether such a write was over budget.
-    pub has_skipped_write: Cell<bool>,
-    /// The same for a row that is a mismatch already, so that the gate has failed.
-    pub has_rejected_rows: Cell<bool>,
-    /// Whether no lane has reproduced one of its requests to a route whose writes need patches.
-    pub has_unreproduced_write: Cell<bool>,
+    /// What the engine keeps.
+    pub memory: RefCell<SessionMemory>,
+    /// The results of the requests that were executed before their turn.
+    pub early_results: RefCell<HashMap<CaptureId, RequestResult>>,
+    /// The session that continues it on a newer generation.
+    pub successor: OnceCell<Rc<Self>>,
     /// If set, every further request of the session is dropped.
     pub drop_reason: Cell<Option<DropReason>>,
     /// Whether one of its requests was not saved or not replayed.
     pub has_gap: Cell<bool>,
-    /// Whether a side gave one of its requests no response in the concurrent replay.
-    pub has_unanswered_request: Cell<bool>,
+    /// Whether retention may have purged some of its requests in the run, until its history is restored.
+    pub has_purged_requests: Cell<bool>,
     /// Whether two of its requests may have been replayed in the wrong order.
     has_uncertain_order: Cell<bool>,
-    /// Its last request that left work running after its response.
-    pub last_late_work_at: Cell<Timestamp>,
-    /// When that work is expected to have ended in the concurrent replay.
-    pub late_work_ends_at: Cell<Option<Instant>>,
-    /// When a side last made a call there for one of its closed requests.
-    pub last_call_at: Cell<Option<Instant>>,
-    /// When production answered its last request that may have written.
-    pub last_write_at: Cell<Timestamp>,
-    /// When production answered its last executed request, and that request's route.
-    pub last_answer: Cell<(Timestamp, RouteKey)>,
-    /// The runner that last replayed it.
-    pub replayer: Cell<Option<RunnerId>>,
     /// The snapshot has the writes of the requests up to this timestamp.
     snapshot_timestamp: Timestamp,
     /// Whether it began before its generation's snapshot.

@@ -79,6 +79,11 @@ impl<Session> SessionTable<Session> {
         self.buckets[get_bucket_index(id)].contains_key(&id)
     }
 
+    /// Returns the timestamp of the last request of the session `id`.
+    pub fn get_last_seen_at(&self, id: SessionId) -> Option<Timestamp> {
+        self.buckets[get_bucket_index(id)].get(&id).map(|entry| entry.last_seen_at)
+    }
+
     /// Classifies a request at `timestamp`, and extends the session that it continues.
     pub fn continue_session(
         &mut self,
@@ -110,6 +115,15 @@ impl<Session> SessionTable<Session> {
     ) {
         self.buckets[get_bucket_index(id)]
             .insert(id, Entry { started_at, last_seen_at, session: Some(session) });
+    }
+
+    /// Replaces the session `id` with `successor`, if that is still `session`.
+    pub fn replace(&mut self, id: SessionId, session: &Session, successor: Rc<Session>) {
+        let entry = self.buckets[get_bucket_index(id)].get_mut(&id);
+        let current = entry.and_then(|entry| entry.session.as_mut());
+        if let Some(current) = current.filter(|current| std::ptr::eq(&***current, session)) {
+            *current = successor;
+        }
     }
 
     /// Removes the sessions that are idle at `timestamp`, and releases those past `max_age` that

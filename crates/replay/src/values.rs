@@ -1,8 +1,8 @@
 //! The words of messages and rows, as hashes. Two things that share a rare one are probably related.
 
 use percent_encoding::percent_decode;
-use shadowtee_capture::{Headers, Request, Response, RowChange};
-use shadowtee_diff::{Effect, decode_jwt_claims};
+use shadowtee_capture::{Headers, Request, Response};
+use shadowtee_diff::decode_jwt_claims;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Only this prefix of a text is searched.
@@ -43,47 +43,6 @@ impl Values {
         }
     }
 
-    pub fn add_effect(&mut self, effect: &Effect) {
-        if let Some(call) = effect.as_call() {
-            self.add_request(&call.request, Words::Identifiers);
-        }
-        if let Some(write) = effect.as_write() {
-            self.add_texts(write.list_contents().into_iter(), Words::Identifiers);
-        }
-        self.add_rows(effect.as_rows().iter());
-    }
-
-    pub fn add_rows<'a>(&mut self, rows: impl Iterator<Item = &'a RowChange>) {
-        let columns = rows.flat_map(|row| {
-            let values = if row.new_values.is_empty() { &row.old_values } else { &row.new_values };
-            row.table.columns.iter().zip(values)
-        });
-        let columns = columns.filter(|(column, _)| !column.type_name.starts_with("time"));
-        self.add_texts(
-            columns.flat_map(|(_, value)| value).map(String::as_bytes),
-            Words::Identifiers,
-        );
-    }
-
-    /// Returns the values that the maker of `effect` chose or must have known: in an update, only the key
-    /// and the changed columns.
-    pub fn from_written(effect: &Effect) -> Self {
-        let mut values = Self::default();
-        if effect.as_rows().is_empty() {
-            values.add_effect(effect);
-        }
-        let texts = effect.as_rows().iter().flat_map(|row| {
-            let columns = row.table.columns.iter().enumerate().filter(|&(index, column)| {
-                let is_written = !row.new_values.is_empty()
-                    && row.old_values.get(index) != row.new_values.get(index);
-                column.is_key || (is_written && !column.type_name.starts_with("time"))
-            });
-            columns.filter_map(|(index, _)| row.new_values.get(index).or(row.old_values.get(index)))
-        });
-        values.add_texts(texts.flatten().map(String::as_bytes), Words::Identifiers);
-        values
-    }
-
     fn add_message(&mut self, headers: &Headers, texts: [&[u8]; 2], words: Words) {
         let can_name_entity = |name: &str| {
             ENTITY_HEADER_PARTS.iter().any(|part| name.contains(part))
@@ -119,15 +78,7 @@ impl Values {
         self.0.binary_search(&hash).is_ok()
     }
 
-    pub fn intersects(&self, other: &Self) -> bool {
-        self.iter().any(|hash| other.contains(hash))
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = ValueHash> + Clone {
         self.0.iter().copied()
-    }
-
-    pub fn byte_count(&self) -> usize {
-        self.0.capacity() * size_of::<ValueHash>()
     }
 }

@@ -72,14 +72,26 @@ struct Worker {
     problems: Vec<String>,
 }
 
+/// A partition occupies its own thread and two executors in turn, and has spare pairs.
+fn measure_partition_capacity() -> u64 {
+    const PROCESSOR_COUNT: u64 = 2;
+    const MEMORY_BYTES: u64 = 4 << 30;
+    let processor_count = std::thread::available_parallelism().map_or(1, usize::from) as u64;
+    let system = rustix::system::sysinfo();
+    (processor_count / PROCESSOR_COUNT)
+        .min(system.totalram * u64::from(system.mem_unit) / MEMORY_BYTES)
+}
+
 impl Worker {
     async fn follow_controller(&mut self) {
+        let partition_capacity = measure_partition_capacity();
         let mut known_generations = None;
         let mut was_reachable = true;
         let mut log_expiry_time = Instant::now();
         loop {
             let heartbeat = WorkerHeartbeat {
                 worker: self.id.clone(),
+                partition_capacity,
                 partitions: self.partitions.values().map(PartitionThread::get_status).collect(),
                 problems: self.problems.clone(),
             };

@@ -10,7 +10,7 @@ use crate::{GroupIdentity, GroupStatus, Member};
 pub const LIST_GROUPS: Method<(), Vec<GroupStatus>> =
     Method::new("raft.list_groups", &[Role::Admin, Role::Controller, Role::Log]).idempotent();
 
-/// Returns the identity of every replica on a node, by group. It needs release version 3.
+/// Returns the identity of every replica on a node, by group.
 pub const LIST_IDENTITIES: Method<(), BTreeMap<String, GroupIdentity>> =
     Method::new("raft.list_identities", &[Role::Admin, Role::Controller, Role::Log]).idempotent();
 

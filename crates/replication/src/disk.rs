@@ -9,6 +9,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::sync::oneshot;
 
+use crate::VmGeneration;
+
 const MARKER_ROOT: &str = "/dev/shm";
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 
@@ -32,6 +34,15 @@ pub trait Disk: Send + Sync + 'static {
     fn claim_volatile_file(&self, _name: &str, _owner: &str) -> io::Result<()> {
         Ok(())
     }
+
+    /// Whether [`Disk::abort_if_restored`] notices every restore of the volatile files.
+    fn can_detect_restore(&self) -> bool {
+        false
+    }
+
+    /// Stops the node if the disk and this process have been restored from a snapshot since it
+    /// started. The next process finds no volatile file from before the restore.
+    fn abort_if_restored(&self) {}
 
     /// Runs `job`, which blocks on I/O, off the async runtime.
     fn spawn_job(&self, job: Box<dyn FnOnce() + Send>);
@@ -91,6 +102,7 @@ pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
 /// A locked directory of the operating system's file system.
 pub(crate) struct SystemDisk {
     path: PathBuf,
+    vm_generation: Option<VmGeneration>,
     _lock: fs::File,
 }
 
@@ -102,7 +114,11 @@ impl SystemDisk {
             fs::TryLockError::WouldBlock => io::Error::other("another process is using it"),
             fs::TryLockError::Error(error) => error,
         })?;
-        Ok(Self { path: path.canonicalize()?, _lock: lock })
+        Ok(Self {
+            path: path.canonicalize()?,
+            vm_generation: VmGeneration::open().ok(),
+            _lock: lock,
+        })
     }
 
     fn create_marker_directory(&self) -> io::Result<PathBuf> {
@@ -122,7 +138,10 @@ impl SystemDisk {
         }
         let path_bytes = self.path.as_os_str().as_encoded_bytes();
         let hash = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, path_bytes);
-        let path = root.join(format!("{hash:016x}"));
+        let path = root.join(match &self.vm_generation {
+            Some(generation) => format!("{hash:016x}-{}", generation.initial_counter),
+            None => format!("{hash:016x}"),
+        });
         fs::create_dir_all(&path)?;
         fs::File::create(path.join(OWNER_FLAG_NAME))?;
         let _ = std::os::unix::fs::symlink(&self.path, path.join(ORIGIN_LINK_NAME));
@@ -172,6 +191,18 @@ impl Disk for SystemDisk {
             }
         }
         fs::write(own_path.join(owner_name), owner)
+    }
+
+    fn can_detect_restore(&self) -> bool {
+        self.vm_generation.is_some()
+    }
+
+    fn abort_if_restored(&self) {
+        if self.vm_generation.as_ref().is_some_and(VmGeneration::has_changed) {
+            self.abort_node(
+                "the virtual machine was restored; this node rejoins at its next start",
+            );
+        }
     }
 
     fn spawn_job(&self, job: Box<dyn FnOnce() + Send>) {

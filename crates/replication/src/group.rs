@@ -200,6 +200,12 @@ impl<S: StateMachine> Group<S> {
         (index < u64::MAX).then_some(index)
     }
 
+    /// Whether the restart marker showed that this replica's disk was not replaced or restored
+    /// since the previous process.
+    pub fn is_disk_current(&self) -> bool {
+        self.replica.store.is_current
+    }
+
     /// Declares that the group had committed no command at some time since this replica started. The
     /// replica then forms or joins it with a majority, if another member stays silent.
     pub fn declare_unused(&self) {

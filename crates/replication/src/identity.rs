@@ -8,12 +8,11 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
-use serde::de::DeserializeOwned;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shadowtee_rpc::{CallError, Client, Message, PendingCall, Status, WithPayloads};
-use tokio::time::Instant;
+use shadowtee_rpc::{CallError, Status};
 
-use crate::protocol::{Addressed, GroupMethod, Request};
+use crate::protocol::Request;
 use crate::replica::Replica;
 use crate::{Member, admin};
 
@@ -70,47 +69,14 @@ impl Replica {
         conflict.map_or(Ok(()), |conflict| Err(Status::Rejected(conflict)))
     }
 
-    /// Sends `request` with this replica's identity, unless the peer `is_outdated`.
-    pub async fn start_group_call<Body, Response: Message>(
+    /// Builds the request of a [`GroupMethod`](crate::protocol::GroupMethod).
+    pub fn build_group_request<Body>(
         &self,
-        client: &Client,
-        method: &GroupMethod<Body, Response>,
-        request: Request<Body>,
-        is_outdated: bool,
-        timeout: Duration,
-    ) -> Result<PendingCall<Response>, CallError>
-    where
-        Body: Serialize + DeserializeOwned + Send + 'static,
-    {
-        if is_outdated {
-            return client.start_call(method.without_identity, &request, timeout).await;
-        }
-        let WithPayloads { header: Addressed { node_id, body, .. }, payloads } = request;
-        let request = self.build_request(node_id, (self.get_identity(), body), payloads);
-        client.start_call(method.with_identity, &request, timeout).await
-    }
-
-    /// Calls `method` on a peer of any release. The call ends once the peer has been silent for
-    /// `timeout`, or after `max_duration`.
-    pub async fn call_group_method<Body, Response: Message>(
-        &self,
-        client: &Client,
-        method: &GroupMethod<Body, Response>,
-        request: Request<Body>,
-        timeout: Duration,
-        max_duration: Duration,
-    ) -> Result<Response, CallError>
-    where
-        Body: Clone + Serialize + DeserializeOwned + Send + 'static,
-    {
-        let (deadline, mut is_outdated) = (Instant::now() + max_duration, false);
-        loop {
-            let call = self.start_group_call(client, method, request.clone(), is_outdated, timeout);
-            match call.await?.receive_response_until(deadline).await {
-                Err(error) if error.is_unknown_method() && !is_outdated => is_outdated = true,
-                result => return result,
-            }
-        }
+        node_id: u64,
+        body: Body,
+        payloads: Vec<Bytes>,
+    ) -> Request<(GroupIdentity, Body)> {
+        self.build_request(node_id, (self.get_identity(), body), payloads)
     }
 
     /// Aborts the node if a Raft request from `sender_id` shows that another group counts this node as
@@ -136,11 +102,9 @@ impl Replica {
         }
     }
 
-    /// A peer of release version 1 or 2 has the default identity.
     pub async fn fetch_identity(&self, peer: &Member) -> Result<GroupIdentity, CallError> {
-        match self.get_peer_client(peer).call(admin::LIST_IDENTITIES, &(), CALL_TIMEOUT).await {
-            Err(error) if error.is_unknown_method() => Ok(GroupIdentity::default()),
-            result => Ok(result?.remove(&self.options.name).unwrap_or_default()),
-        }
+        let client = self.get_peer_client(peer);
+        let mut identities = client.call(admin::LIST_IDENTITIES, &(), CALL_TIMEOUT).await?;
+        Ok(identities.remove(&self.options.name).unwrap_or_default())
     }
 }

@@ -95,7 +95,7 @@ impl Replica {
     /// A member that is connected and slow to answer counts as reachable.
     pub async fn can_connect(&self, member_id: u64) -> bool {
         let Some(member) = self.get_membership().members.remove(&member_id) else { return true };
-        let result = self.get_peer_client(&member).fetch_version(PROBE_TIMEOUT).await;
+        let result = self.call_peer(&member, self.methods.has_reserve, (), PROBE_TIMEOUT).await;
         !matches!(result, Err(CallError::Unreachable { .. } | CallError::ConnectionLost { .. }))
     }
 }

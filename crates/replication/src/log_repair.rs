@@ -2,8 +2,8 @@
 //!
 //! Cutting the log at the first gap would lose committed entries if every replica has one. Two logs
 //! with entries of one term are equal up to the earlier of those entries, so a peer can supply exactly
-//! what this log had. A gap that no voter can fill was a torn write, unless the commit hint is past it.
-//! Then the later entries stay, and the replica waits until an operator has accepted the loss.
+//! what this log had. A gap that no voter can fill was a torn write, unless the commit hint is past it or
+//! a quorum has synced it. Then the later entries stay, until an operator has accepted the loss.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -17,8 +17,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::backfill::{COPY_BATCH_BYTES, Source};
 use crate::protocol::{CommonRequest, EntryHeaders};
-use crate::rejoin::{Decision, Floor, PeerReport, decide_rejoin, find_membership};
-use crate::replica::{FETCH_TIMEOUT, Replica};
+use crate::rejoin::{
+    Decision, Floor, PeerReport, decide_rejoin, find_lost_commit, find_membership,
+};
+use crate::replica::Replica;
 use crate::startup::{TRUST_DELAY, WARNING_INTERVAL};
 use crate::types::{Entry, LogId, get_end_index, get_node_id, take_until_lost};
 use crate::{Member, ReadError};
@@ -96,8 +98,7 @@ impl Replica {
                 PeerSearch::Found(entries) => return entries,
                 PeerSearch::Missing { reports, has_every_report } => (reports, has_every_report),
             };
-            let newest_id = Floor::from_reports(&reports).last_id;
-            let Some(id) = self.find_irreplaceable_gap(index, newest_id) else {
+            let Some(id) = self.find_irreplaceable_gap(index, &reports) else {
                 return Vec::new();
             };
             if self.options.should_trust_disk {
@@ -118,9 +119,15 @@ impl Replica {
     }
 
     /// Returns an ID for the missing entry at `index`, if cutting the log there would discard
-    /// committed entries that a log which ends at `newest_id` lacks.
-    fn find_irreplaceable_gap(&self, index: u64, newest_id: Option<LogId>) -> Option<LogId> {
-        let committed_id = self.store.commit_hint.get_id().filter(|id| Some(*id) > newest_id)?;
+    /// committed entries that every log in `reports` lacks.
+    fn find_irreplaceable_gap(
+        &self,
+        index: u64,
+        reports: &BTreeMap<u64, PeerReport>,
+    ) -> Option<LogId> {
+        let newest_id = Floor::from_reports(reports).last_id;
+        let hint_id = self.store.commit_hint.get_id().filter(|id| Some(*id) > newest_id);
+        let committed_id = hint_id.max(find_lost_commit(reports))?;
         let log_end_index = self.store.tail.lock().outline.end_index();
         let term = self.store.detached_ids.borrow().iter().find(|id| id.index > index)?.term;
         (log_end_index..=committed_id.index).contains(&index).then_some(LogId { term, index })
@@ -170,17 +177,10 @@ impl Replica {
         sleep(delay).await;
         let (first_index, term_ends) = (range.start, self.store.list_term_ends());
         let request = CommonRequest { identity: self.get_identity(), term_ends, range };
-        let result = match self.fetch_from_peer(&node, self.methods.fetch_common, request).await {
-            Ok(WithPayloads { header: (report, headers), payloads }) => {
-                let entries = headers.join_entries(first_index, payloads);
-                entries.map(|entries| (report, entries)).map_err(Into::into)
-            }
-            Err(error) if error.is_unknown_method() => {
-                let report = self.call_peer(&node, self.methods.report, (), FETCH_TIMEOUT).await;
-                report.map(|report| (report, Vec::new()))
-            }
-            Err(error) => Err(error),
-        };
+        let result = self.fetch_from_peer(&node, self.methods.fetch_common, request).await;
+        let result = result.and_then(|WithPayloads { header: (report, headers), payloads }| {
+            Ok((report, headers.join_entries(first_index, payloads)?))
+        });
         (node, result)
     }
 }

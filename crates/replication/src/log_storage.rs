@@ -131,6 +131,10 @@ impl RaftLogStorage<Types> for LogStorage {
         })
     }
 
+    async fn read_committed(&mut self) -> io::Result<Option<RaftLogId>> {
+        Ok(upgrade_replica(&self.0)?.get_commit_after_removal().map(Into::into))
+    }
+
     async fn get_log_reader(&mut self) -> Self {
         self.clone()
     }

@@ -1,11 +1,7 @@
 //! Changes a group's members and hands over its leadership.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
-
-use futures::FutureExt;
-use futures::future::join_all;
 
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
@@ -13,11 +9,10 @@ use openraft::errors::{ClientWriteError, RaftError};
 use tokio::time::timeout;
 
 use crate::replica::Replica;
-use crate::types::{Membership, Raft, get_node_id};
+use crate::types::{Membership, Raft};
 use crate::{GroupIdentity, Member, MembershipError, ProposeError};
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(5);
-const REMOVAL_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// No change leaves a group with fewer voters than this, unless it already has fewer.
@@ -172,48 +167,6 @@ impl Replica {
             }
             _ => Err(ProposeError::OutcomeUnknown.into()),
         }
-    }
-
-    /// Keeps `is_removed` up to date. The leader does not tell a node that it has been removed, so a
-    /// replica without a leader asks its peers.
-    pub async fn detect_removal(&self) {
-        let mut leadership = self.leadership.subscribe();
-        loop {
-            let _ = leadership.wait_for(|it| it.leader.is_none()).await;
-            while timeout(
-                REMOVAL_CHECK_INTERVAL,
-                leadership.wait_for(|it| it.leader.is_some()).map(drop),
-            )
-            .await
-            .is_err()
-            {
-                if !self.is_removed.load(Ordering::Relaxed) && self.ask_if_removed().await {
-                    tracing::info!("this node is no longer a member; deleting its segments");
-                    self.is_removed.store(true, Ordering::Relaxed);
-                }
-            }
-            self.is_removed.store(false, Ordering::Relaxed);
-        }
-    }
-
-    /// Whether the newest membership among the replicas of this group excludes this node.
-    async fn ask_if_removed(&self) -> bool {
-        let own = self.store.tail.lock().outline.membership().cloned();
-        let Some((own_id, own)) = own else { return false };
-        let peers = own.members.values().chain(self.options.list_known_nodes());
-        let responses =
-            join_all(peers.map(|peer| self.request_report(peer.clone(), Duration::ZERO))).await;
-        let own_identity = self.get_identity();
-        let memberships = responses.into_iter().filter_map(|(peer, response)| {
-            let (report, identity) = response?;
-            // An earlier release states no identity, so its report counts only if it is a member.
-            let is_known = identity != GroupIdentity::default()
-                || own.members.contains_key(&get_node_id(&peer.name));
-            report.membership.filter(|_| is_known && !own_identity.conflicts_with(&identity))
-        });
-        memberships
-            .max_by_key(|(id, _)| *id)
-            .is_some_and(|(id, newest)| id >= own_id && !newest.members.contains_key(&self.node_id))
     }
 
     /// Returns Raft once this replica has proved its leadership and applied what was committed.

@@ -135,18 +135,15 @@ impl Node {
         Body: Serialize + DeserializeOwned + Send + 'static,
         F: Future<Output = Result<Response, Status>> + Send + 'static,
     {
-        self.add_peer_method(router, method.without_identity, handler);
-        self.add_peer_method(
-            router,
-            method.with_identity,
-            move |it, (identity, body), payloads| match it.check_sender(&identity) {
+        self.add_peer_method(router, method, move |it, (identity, body), payloads| {
+            match it.check_sender(&identity) {
                 Ok(()) => Either::Left(handler(it, body, payloads)),
                 Err(status) => {
                     it.abort_if_group_is_duplicate(Vote::NOBODY);
                     Either::Right(ready(Err(status)))
                 }
-            },
-        );
+            }
+        });
     }
 
     fn add_peer_method<Body, Response: Message, F>(
@@ -165,10 +162,13 @@ impl Node {
                 false => Err(Status::Rejected(format!("this address belongs to {}", node.name))),
             });
             match replica {
-                Ok((replica, lifetime)) => Either::Left(run_until_stopped(
-                    handler(replica, body, request.payloads),
-                    lifetime,
-                )),
+                Ok((replica, lifetime)) => {
+                    replica.store.disk.abort_if_restored();
+                    Either::Left(run_until_stopped(
+                        handler(replica, body, request.payloads),
+                        lifetime,
+                    ))
+                }
                 Err(status) => Either::Right(ready(Err(status))),
             }
         });
@@ -189,7 +189,7 @@ impl Node {
         if node.replicas.read().contains_key(&name) {
             return Err(to_invalid("it is already running".into()));
         }
-        let (store, is_current, writer) =
+        let (store, writer) =
             Store::open(node.disk.clone(), options.clone(), node.node_id).await.map_err(
                 |source| StartError::Storage { path: node.directory.join(&name), source },
             )?;
@@ -233,7 +233,7 @@ impl Node {
         };
         node.writers.lock().spawn(supervise(writer.boxed()));
         let mut tasks = node.tasks.lock();
-        tasks.spawn(supervise(replica.clone().run(is_current).boxed()));
+        tasks.spawn(supervise(replica.clone().run().boxed()));
         tasks.spawn(supervise(replica.clone().maintain_storage().boxed()));
         tasks.spawn(supervise(replica.clone().repair_segments().boxed()));
         node.replicas.write().insert(name, replica.clone());

@@ -33,9 +33,6 @@ pub struct GroupOptions {
     pub segment_bytes: u64,
     /// A segment is also sealed at this age, so that its entries do not outlast a purge for long.
     pub segment_duration: Duration,
-    /// Returns the release version that can read a command or a snapshot. A follower of an earlier
-    /// release gets neither.
-    pub get_format_version: fn(&[u8]) -> u16,
     /// The most that is kept in memory of the entries that are on disk.
     pub cache_bytes: usize,
     /// An entry leaves memory this long after it was applied, so that the cache follows the rate of
@@ -67,7 +64,6 @@ impl GroupOptions {
             commit_interval: Duration::ZERO,
             segment_bytes: 64 << 20,
             segment_duration: Duration::MAX,
-            get_format_version: |_| 1,
             cache_bytes: 32 << 20,
             cache_duration: Duration::from_secs(1),
             checkpoint_interval_bytes: 256 << 20,

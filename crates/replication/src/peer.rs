@@ -1,6 +1,5 @@
 //! Sends openraft's requests to one peer.
 
-use std::sync::atomic::{AtomicBool, AtomicU16, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -16,7 +15,7 @@ use openraft::raft::{
 };
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{AnyError, RaftNetworkFactory, RaftNetworkV2};
-use shadowtee_rpc::{CallError, Client, PendingCall};
+use shadowtee_rpc::{Client, PendingCall};
 use tokio::time::Instant;
 
 use crate::Member;
@@ -27,14 +26,11 @@ use crate::protocol::{
 use crate::replica::Replica;
 use crate::snapshot_transfer::{CHUNK_BYTES, split_snapshot};
 use crate::store::Checkpoint;
-use crate::types::{Entry, EntryKind, RaftVote, Types};
+use crate::types::{RaftVote, Types};
 
 /// The append requests in flight to one follower. Entries that arrive while the window is full
 /// share the next request.
 const APPEND_WINDOW: usize = 8;
-
-/// The release version that can apply [`Entry::from_skipped_id`].
-const SKIPPED_ENTRY_VERSION: u16 = 3;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -58,8 +54,7 @@ impl PeerFactory {
                 false => transport.get_client(transport.role(), &address),
             }
         });
-        let (release_version, is_outdated) = (1.into(), false.into());
-        Peer { replica: self.0.clone(), node_id, client, release_version, is_outdated }
+        Peer { replica: self.0.clone(), node_id, client }
     }
 }
 
@@ -79,10 +74,6 @@ pub(crate) struct Peer {
     replica: Weak<Replica>,
     node_id: u64,
     client: Option<Client>,
-    /// What the peer has stated since the last failed call, after which it may be another process.
-    release_version: AtomicU16,
-    /// Whether the last failed call found that the peer's release takes no identity with an append.
-    is_outdated: AtomicBool,
 }
 
 fn to_unreachable(reason: impl ToString) -> Unreachable<Types> {
@@ -93,7 +84,8 @@ type PeerResult<T> = Result<T, Unreachable<Types>>;
 
 impl Peer {
     fn get_endpoints(&self) -> PeerResult<(Arc<Replica>, &Client)> {
-        self.replica.upgrade().zip(self.client.as_ref()).ok_or_else(|| to_unreachable("stopped"))
+        let replica = self.replica.upgrade().inspect(|it| it.store.disk.abort_if_restored());
+        replica.zip(self.client.as_ref()).ok_or_else(|| to_unreachable("stopped"))
     }
 
     /// Returns the client of the shared connection, which is usually open already.
@@ -103,40 +95,14 @@ impl Peer {
         Ok((replica, client))
     }
 
-    /// Fails if the peer's release would abort on one of `payloads`.
-    async fn check_release(&self, payloads: &[Bytes]) -> PeerResult<()> {
-        let (replica, client) = self.get_endpoints()?;
-        let get_version = |payload: &Bytes| match payload.is_empty() {
-            true => SKIPPED_ENTRY_VERSION,
-            false => (replica.options.get_format_version)(payload),
-        };
-        let min_version = payloads.iter().map(get_version).max();
-        if min_version > Some(self.release_version.load(Ordering::Relaxed)) {
-            let version = client.fetch_version(CALL_TIMEOUT).await.map_err(to_unreachable)?;
-            self.release_version.store(version, Ordering::Relaxed);
-            if min_version > Some(version) {
-                return Err(to_unreachable("the follower must be upgraded"));
-            }
-        }
-        Ok(())
-    }
-
-    fn forget_release(&self, error: CallError) -> Unreachable<Types> {
-        self.release_version.store(1, Ordering::Relaxed);
-        self.is_outdated.store(error.is_unknown_method(), Ordering::Relaxed);
-        to_unreachable(error)
-    }
-
     /// Returns the call and its deadline.
     async fn start_append(
         &self,
         request: AppendEntriesRequest<Types>,
     ) -> PeerResult<(PendingCall<AppendResponse>, Instant)> {
         let (replica, client) = self.get_endpoints()?;
-        let entries: Vec<Entry> = request.entries.into_iter().map(Into::into).collect();
-        let commands = entries.iter().filter(|entry| entry.kind == EntryKind::Command);
-        self.check_release(&Vec::from_iter(commands.map(|entry| entry.payload.clone()))).await?;
-        let (entries, payloads) = EntryHeaders::split_entries(entries);
+        let (entries, payloads) =
+            EntryHeaders::split_entries(request.entries.into_iter().map(Into::into));
         let deadline = Instant::now() + CALL_TIMEOUT + get_transfer_time(&payloads);
         let body = AppendRequest {
             vote: request.vote.into(),
@@ -144,12 +110,9 @@ impl Peer {
             committed_id: request.leader_commit.map(Into::into),
             entries,
         };
-        let request = replica.build_request(self.node_id, body, payloads);
-        let (method, is_outdated) =
-            (&replica.methods.append, self.is_outdated.load(Ordering::Relaxed));
-        let call =
-            replica.start_group_call(client, method, request, is_outdated, CALL_TIMEOUT).await;
-        Ok((call.map_err(|error| self.forget_release(error))?, deadline))
+        let request = replica.build_group_request(self.node_id, body, payloads);
+        let call = client.start_call(replica.methods.append, &request, CALL_TIMEOUT).await;
+        Ok((call.map_err(to_unreachable)?, deadline))
     }
 
     async fn finish_append(
@@ -158,7 +121,7 @@ impl Peer {
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let (call, deadline) = call?;
         let response = call.receive_response_until(deadline).await;
-        let response = response.map_err(|error| self.forget_release(error))?;
+        let response = response.map_err(to_unreachable)?;
         self.get_endpoints()?.0.follower_conditions.lock().insert(self.node_id, response.condition);
         match response.outcome {
             AppendOutcome::Durable(id) => Ok(Ok(id.map(Into::into))),
@@ -189,9 +152,9 @@ impl Peer {
             last_id: request.last_log_id.map(Into::into),
             transferred_from: request.leadership_transfer_from.map(Into::into),
         };
-        let request = replica.build_request(self.node_id, body, Vec::new());
-        let response = replica
-            .call_group_method(&client, &replica.methods.vote, request, CALL_TIMEOUT, CALL_TIMEOUT)
+        let request = replica.build_group_request(self.node_id, body, Vec::new());
+        let response = client
+            .call(replica.methods.vote, &request, CALL_TIMEOUT)
             .await
             .map_err(to_unreachable)?;
         Ok(raft::VoteResponse {
@@ -268,7 +231,6 @@ impl RaftNetworkV2<Types> for Peer {
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let (replica, client) = self.get_endpoints()?;
         let Checkpoint { outline, state } = snapshot.snapshot;
-        self.check_release(std::slice::from_ref(&state)).await?;
         let (vote, last_id) = (vote.into(), outline.last_id);
         let timeout =
             INSTALL_TIMEOUT + get_transfer_time(&[state.slice(..state.len().min(CHUNK_BYTES))]);
@@ -279,17 +241,18 @@ impl RaftNetworkV2<Types> for Peer {
                 let request = replica.build_request(self.node_id, body, vec![chunk]);
                 client.call(replica.methods.add_chunk, &request, timeout).await?;
             }
-            let request =
-                replica.build_request(self.node_id, InstallRequest { vote, outline }, payloads);
-            replica
-                .call_group_method(client, &replica.methods.install, request, timeout, timeout)
-                .await
+            let request = replica.build_group_request(
+                self.node_id,
+                InstallRequest { vote, outline },
+                payloads,
+            );
+            client.call(replica.methods.install, &request, timeout).await
         };
         tokio::select! {
             biased;
             closed = cancellation => Err(closed.into()),
             result = transfer => {
-                let vote = result.map_err(|error| self.forget_release(error))?;
+                let vote = result.map_err(to_unreachable)?;
                 Ok(SnapshotResponse::new(vote.into()))
             }
         }

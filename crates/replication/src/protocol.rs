@@ -22,20 +22,7 @@ pub(crate) struct Addressed<T> {
 pub(crate) type Request<T> = WithPayloads<Addressed<T>>;
 
 /// A method whose request is valid only within the sender's group.
-pub(crate) struct GroupMethod<Body, Response> {
-    /// It needs release version 3.
-    pub with_identity: Method<Request<(GroupIdentity, Body)>, Response>,
-    pub without_identity: Method<Request<Body>, Response>,
-}
-
-impl<Body, Response> GroupMethod<Body, Response> {
-    fn new(name: &'static str, earlier_name: &'static str, role: Role) -> Self {
-        Self {
-            with_identity: Method::new(name, &[role]),
-            without_identity: Method::new(earlier_name, &[role]),
-        }
-    }
-}
+pub(crate) type GroupMethod<Body, Response> = Method<Request<(GroupIdentity, Body)>, Response>;
 
 /// The methods of the nodes with one role, which only nodes with that role may call.
 pub(crate) struct Methods {
@@ -48,7 +35,6 @@ pub(crate) struct Methods {
     pub fetch: GroupMethod<FetchRequest, WithPayloads<FetchResponse>>,
     /// Returns the number of retained entries that the replica lacks.
     pub count_missing: Method<Request<()>, u64>,
-    /// This and the following methods need release version 3.
     pub fetch_common: Method<Request<CommonRequest>, WithPayloads<(PeerReport, EntryHeaders)>>,
     /// The payload is a part of the snapshot that precedes that of `install`.
     pub add_chunk: Method<Request<ChunkRequest>, ()>,
@@ -61,12 +47,12 @@ pub(crate) struct Methods {
 impl Methods {
     pub fn new(role: Role) -> Self {
         Self {
-            append: GroupMethod::new("raft.append.3", "raft.append", role),
-            vote: GroupMethod::new("raft.vote.3", "raft.vote", role),
-            install: GroupMethod::new("raft.install.3", "raft.install", role),
+            append: Method::new("raft.append", &[role]),
+            vote: Method::new("raft.vote", &[role]),
+            install: Method::new("raft.install", &[role]),
             take_over: Method::new("raft.take_over", &[role]),
             report: Method::new("raft.report", &[role]),
-            fetch: GroupMethod::new("raft.fetch.3", "raft.fetch", role),
+            fetch: Method::new("raft.fetch", &[role]),
             count_missing: Method::new("raft.count_missing", &[role]),
             fetch_common: Method::new("raft.fetch_common", &[role]),
             add_chunk: Method::new("raft.add_chunk", &[role]),

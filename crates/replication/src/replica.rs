@@ -187,17 +187,27 @@ impl Replica {
         body: FetchRequest,
         timeout: Duration,
     ) -> Result<WithPayloads<FetchResponse>, CallError> {
-        let (client, method) = (self.get_peer_client(peer), &self.methods.fetch);
-        let request = self.build_request(get_node_id(&peer.name), body, Vec::new());
-        self.call_group_method(&client, method, request, timeout, MAX_TRANSFER_DURATION).await
+        let request = self.build_group_request(get_node_id(&peer.name), body, Vec::new());
+        let call =
+            self.get_peer_client(peer).start_call(self.methods.fetch, &request, timeout).await?;
+        call.receive_response_until(Instant::now() + MAX_TRANSFER_DURATION).await
     }
 
     /// Describes the log as submitted so far, which may not be durable or repaired yet.
     pub fn describe_log(&self) -> PeerReport {
         let initial_membership = Membership::from_voters(&self.options.initial_members);
+        let lost_id = *self.store.lost_id.lock();
         let tail = self.store.tail.lock();
         let (last_id, membership) = (tail.outline.last_id, tail.outline.membership().cloned());
-        PeerReport { term: tail.vote.term, last_id, membership, initial_membership }
+        PeerReport {
+            term: tail.vote.term,
+            last_id,
+            lost_id,
+            membership,
+            initial_membership,
+            has_joined: self.raft.get().is_some(),
+            accepts_loss: self.options.should_trust_disk,
+        }
     }
 
     /// Describes the log as submitted so far, once that is durable. A leader replicates entries

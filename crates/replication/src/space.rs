@@ -201,7 +201,7 @@ impl Replica {
         let peers = membership.members.iter().filter(|(id, _)| **id != self.node_id);
         let calls = peers.map(|(id, peer)| async move {
             let result = self.call_peer(peer, self.methods.has_reserve, (), CALL_TIMEOUT).await;
-            result.unwrap_or_else(|error| error.is_unknown_method()).then_some(*id)
+            result.unwrap_or(false).then_some(*id)
         });
         let ids: BTreeSet<u64> = join_all(calls).await.into_iter().flatten().collect();
         membership.has_quorum(|id| id == self.node_id || ids.contains(&id))

@@ -13,7 +13,10 @@ use tokio::time::{Instant, sleep};
 use crate::applier::Applier;
 use crate::log_storage::LogStorage;
 use crate::peer::PeerFactory;
-use crate::rejoin::{Decision, Floor, PeerReport, decide_rejoin, find_membership};
+use crate::rejoin::{
+    Decision, Floor, PeerReport, decide_rejoin, find_lost_commit, find_membership,
+    has_running_quorum,
+};
 use crate::replica::Replica;
 use crate::types::{Entry, LogId, Membership, Raft, Vote, get_node_id};
 use crate::{GroupIdentity, Member, ReplicaPhase};
@@ -42,10 +45,26 @@ const UNUSED_GROUP_DELAY: Duration = Duration::from_secs(5);
 /// The peer that defined the floor may lose its own disk, so an unreached floor is measured again.
 const FLOOR_LIFETIME: Duration = Duration::from_secs(3);
 
+/// Fails if every replica has lost an entry that may have been acknowledged, until an operator
+/// accepts that.
+fn check_commits(reports: &BTreeMap<u64, PeerReport>) -> Result<(), String> {
+    match find_lost_commit(reports) {
+        Some(LogId { index, .. }) if !reports.values().any(|it| it.accepts_loss) => Err(format!(
+            "the committed entry at index {index} is corrupt or missing on every replica; restore a \
+             backup, or accept the loss by starting one replica with --trust-disk"
+        )),
+        _ => Ok(()),
+    }
+}
+
 impl Replica {
-    /// Starts Raft, after consulting the peers unless the disk `is_current`.
-    pub async fn start_raft(self: &Arc<Self>, is_current: bool) -> Result<&Raft, String> {
-        let floor = if is_current { Floor::default() } else { self.consult_peers().await };
+    /// Starts Raft after consulting the peers. Only a sole voter with a current disk needs none.
+    pub async fn start_raft(self: &Arc<Self>) -> Result<&Raft, String> {
+        let floor = match self.store.is_current && self.store.is_sole_voter() {
+            true => Floor::default(),
+            false => self.consult_peers().await,
+        };
+        self.truncate_if_removed().await;
         if floor.term > self.store.tail.lock().vote.term {
             let vote = Vote { term: floor.term, node_id: Vote::NOBODY, is_elected: false };
             self.store.save_vote(vote).await;
@@ -125,7 +144,7 @@ impl Replica {
         }
     }
 
-    /// Fails if the reports that it needs come from two groups.
+    /// Fails if the reports that it needs come from two groups, or show that a commit is lost.
     async fn collect_reports(&self) -> Result<Floor, String> {
         let known_nodes: Vec<&Member> = self.options.list_known_nodes().collect();
         let known_ids = self.options.list_configured_ids();
@@ -157,7 +176,9 @@ impl Replica {
             };
             self.is_outsider.store(!is_voter, Ordering::Relaxed);
             let obstacle = match decide_rejoin(self.node_id, &known_ids, &reports) {
-                Decision::Join(floor) if is_voter || floor.term > 0 => return Ok(floor),
+                Decision::Join(floor) if is_voter || floor.term > 0 => {
+                    return check_commits(&reports).map(|()| floor);
+                }
                 Decision::Form if is_voter && has_lost_group => {
                     "this node has held the group, and no node has its entries any more; restore a \
                      backup, or accept the loss by starting this node with --trust-disk"
@@ -170,6 +191,14 @@ impl Replica {
                     "{} has seen this group, but no configured node holds it; restore its members to the configuration",
                     get_name(&id)
                 ),
+                Decision::Wait(_)
+                    if self.store.is_current
+                        && start_time.elapsed() >= TRUST_DELAY
+                        && (self.store.disk.can_detect_restore()
+                            || has_running_quorum(self.node_id, &reports)) =>
+                {
+                    return Ok(Floor::from_reports(&reports));
+                }
                 Decision::Wait(_) if may_trust_disk && start_time.elapsed() >= TRUST_DELAY => {
                     tracing::warn!("trusting the local disk without consulting every replica");
                     return Ok(Floor::from_reports(&reports));
@@ -201,7 +230,7 @@ impl Replica {
             let identity = identity.unwrap_or_default();
             let is_member = find_membership(&reports)
                 .is_some_and(|it| it.members.contains_key(&get_node_id(&node.name)));
-            if own_identity.conflicts_with(&identity) && !is_member {
+            if own_identity.conflicts_with(&identity) && (self.store.is_current || !is_member) {
                 requests.push(self.request_report(node, CONFLICT_RETRY_DELAY));
                 continue;
             }

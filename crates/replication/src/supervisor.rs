@@ -26,8 +26,8 @@ const MIN_LOG_BYTES_PER_CHECKPOINT_BYTE: u64 = 32;
 
 impl Replica {
     /// Runs the replica until Raft fails, and then aborts the node.
-    pub async fn run(self: Arc<Self>, is_current: bool) {
-        let reason = match self.start_raft(is_current).await {
+    pub async fn run(self: Arc<Self>) {
+        let reason = match self.start_raft().await {
             Ok(raft) => {
                 let background_work = async {
                     tokio::join!(

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
-use shadowtee_capture::RunId;
+use shadowtee_capture::{DropReason, RunId};
 
 use crate::Report;
-use crate::format::{describe_group, format_status_change};
+use crate::format::describe_group;
 
 /// The differences, refusals and uncompared effects of a run, against those of its baseline.
 #[derive(Clone, Debug, Serialize)]
@@ -74,7 +74,7 @@ fn list_items(report: &Report) -> Items {
     let regressions = report.differences.iter().flat_map(|cause| cause.groups());
     let accepted = report.accepted_differences.iter().map(|accepted| (&accepted.group, false));
     for (group, is_failure) in regressions.map(|group| (group, true)).chain(accepted) {
-        let description = describe_group(group) + &format_status_change(&group.status_change);
+        let description = describe_group(group);
         add(&group.location.route, description, is_failure, group.count);
     }
     for refusal in &report.refusals {
@@ -107,6 +107,14 @@ impl Report {
     pub fn compare_with(&mut self, baseline: &Self) {
         let [old_items, new_items] = [baseline, self].map(list_items);
         let [old_coverage, new_coverage] = [baseline, self].map(count_conclusive);
+        // Then every request that mismatched on the route has a conclusive verdict again.
+        let is_replayed = |name: &str| {
+            let skipped_count = self.ledger.dropped.get(DropReason::NotSelected);
+            let mut routes = self.routes.iter().filter(|route| route.route == name);
+            self.run.mismatches_of == Some(baseline.run.id)
+                && self.ledger.compared + skipped_count == self.ledger.saved
+                && routes.any(|it| it.verdicts.inconclusive == 0 && it.verdicts.total() > 0)
+        };
         let keys = BTreeSet::from_iter(old_items.keys().chain(new_items.keys()));
         let changes = keys.into_iter().map(|key| {
             let [old, new] = [&old_items, &new_items].map(|items| items.get(key));
@@ -121,6 +129,7 @@ impl Report {
                 (_, Some(_)) if old.is_none() => ChangeStatus::New,
                 (_, Some(_)) => ChangeStatus::Remains,
                 _ if new.is_some() => ChangeStatus::Accepted,
+                (Some(_), None) if is_replayed(&key.0) && !has_new_status => ChangeStatus::Gone,
                 _ if new_count < old_count || has_new_status => ChangeStatus::Unconfirmed,
                 _ => ChangeStatus::Gone,
             };

@@ -25,7 +25,7 @@ impl<'a> From<Finding<'a>> for Block<'a> {
 
 pub(crate) struct Table {
     /// Empty for a table of names and values.
-    pub(crate) headers: &'static [&'static str],
+    pub(crate) headers: Vec<&'static str>,
     pub(crate) rows: Vec<Vec<String>>,
 }
 
@@ -39,10 +39,10 @@ impl Table {
 }
 
 pub(crate) fn build_table<'a>(
-    headers: &'static [&'static str],
+    headers: &[&'static str],
     rows: impl IntoIterator<Item = Vec<String>>,
 ) -> Block<'a> {
-    Block::Table(Table { headers, rows: rows.into_iter().collect() })
+    Block::Table(Table { headers: headers.into(), rows: rows.into_iter().collect() })
 }
 
 /// Appends a section without its empty lists and tables, unless nothing else is left.

@@ -15,7 +15,9 @@ use shadowtee_masking::{
     Direction, FieldSample, Key, Masker, Policy, SafeKind, Sensitivity, classify_path,
     classify_section, find_safe_kind, format_selector, is_label, scrub_key,
 };
-use shadowtee_verdict::{Channel, DifferenceKind, Evidence, Location, RunSummary, Suspect};
+use shadowtee_verdict::{
+    Channel, DifferenceKind, Evidence, Location, MessageView, RunSummary, Suspect,
+};
 
 use crate::{FirstCause, Group};
 
@@ -159,12 +161,24 @@ fn is_reachable(
 }
 
 /// Parses `METHOD URL`.
-fn parse_call(start_line: &str) -> Option<Request> {
+pub(crate) fn parse_call(start_line: &str) -> Option<Request> {
     let (method, url) = start_line.split_once(' ')?;
     let location = url.split_once("://").map_or(url, |(_, location)| location);
     let (authority, target) = location.split_at(location.find('/')?);
     let [method, authority, target] = [method, authority, target].map(String::from);
     Some(Request { method, authority, target, ..Request::default() })
+}
+
+/// Returns the inbound request that `message` shows.
+pub(crate) fn build_request(message: &MessageView) -> Request {
+    let (method, target) = message.start_line.split_once(' ').unwrap_or_default();
+    Request {
+        method: method.into(),
+        target: target.into(),
+        headers: message.headers.iter().cloned().collect(),
+        body: message.body.clone().into(),
+        ..Request::default()
+    }
 }
 
 fn build_proposal(policy: &Policy, group: &Group, ratio: f64) -> Proposal {
@@ -241,15 +255,7 @@ fn list_inputs(
     route: &str,
     evidence: &Evidence,
 ) -> Vec<(MaskedField, bool, bool)> {
-    let message = &evidence.request;
-    let (method, target) = message.start_line.split_once(' ').unwrap_or_default();
-    let request = Request {
-        method: method.into(),
-        target: target.into(),
-        headers: message.headers.iter().cloned().collect(),
-        body: message.body.clone().into(),
-        ..Request::default()
-    };
+    let request = build_request(&evidence.request);
     // Only the names of the fields and the shapes of their values are used, so any key will do.
     let mut masker = Masker::new(&Key::from_bytes([0; 32]), policy);
     let exchange = Exchange { request, outcome: Outcome::Failure(Failure::Reset) };

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use shadowtee_verdict::{
     DifferenceGroup, DifferenceKind, Disposition, Example, Location, MAX_EXAMPLE_COUNT,
-    Occurrences, RunSummary, StatusChange, Suspect,
+    OVERFLOW_KEY, Occurrences, RunSummary, StatusChange, Suspect,
 };
 
 use crate::Approval;
@@ -170,6 +170,6 @@ fn nest_regressions(regressions: &[&DifferenceGroup]) -> Vec<FirstCause> {
         finding: 0,
     };
     let mut causes: Vec<_> = causes.into_values().map(to_cause).collect();
-    causes.sort_by_key(|cause| Reverse(cause.group.count));
+    causes.sort_by_key(|it| (it.group.location.field == OVERFLOW_KEY, Reverse(it.group.count)));
     causes
 }

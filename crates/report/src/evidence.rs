@@ -5,12 +5,15 @@ use std::ops::Range;
 use maud::{Markup, html};
 use shadowtee_verdict::{Channel, Example, Location};
 
+use crate::Report;
+use crate::masked_values::{MaskedValues, render_ranges};
 use crate::request::{format_channels, format_message};
 
 /// Returns the request of `example` on every side and channel, or nothing if it has no evidence.
 /// Only the difference at `location` is marked, so generated values do not stand out.
-pub fn render_evidence(location: &Location, example: &Example) -> Markup {
+pub fn render_evidence(report: &Report, location: &Location, example: &Example) -> Markup {
     let Some(evidence) = &example.evidence else { return html! {} };
+    let masked_values = MaskedValues::from_evidence(&report.policy, Some(evidence));
     let sides = [
         ("production", Some(&evidence.production), &example.production),
         ("control", evidence.control.as_ref(), &example.control),
@@ -24,7 +27,7 @@ pub fn render_evidence(location: &Location, example: &Example) -> Markup {
         channel != Channel::Writes || sides.iter().any(|(_, texts, _)| !texts[index].is_empty())
     };
     html! {
-        pre { (format_message(&evidence.request)) }
+        pre { (masked_values.render_text(&format_message(&evidence.request))) }
         table.sides {
             tr { th {} @for (name, ..) in &sides { th { (name) } } }
             @for (index, &channel) in Channel::ALL.iter().enumerate().filter(is_shown) {
@@ -34,7 +37,7 @@ pub fn render_evidence(location: &Location, example: &Example) -> Markup {
                         @let text = &texts[index];
                         @let is_marked = channel == location.channel;
                         @let ranges = if is_marked { find_marks(text, location, value.as_deref()) } else { Vec::new() };
-                        td data-label=(name) { pre { (render_marked_text(text, &ranges)) } }
+                        td data-label=(name) { pre { (render_marked_text(text, &ranges, &masked_values)) } }
                     }
                 }
             }
@@ -42,14 +45,9 @@ pub fn render_evidence(location: &Location, example: &Example) -> Markup {
     }
 }
 
-fn render_marked_text(text: &str, ranges: &[Range<usize>]) -> Markup {
-    let gap_starts = [0].into_iter().chain(ranges.iter().map(|range| range.end));
-    html! {
-        @for (gap_start, range) in gap_starts.zip(ranges) {
-            (text[gap_start..range.start]) mark { (text[range.clone()]) }
-        }
-        (text[ranges.last().map_or(0, |range| range.end)..])
-    }
+fn render_marked_text(text: &str, ranges: &[Range<usize>], masked_values: &MaskedValues) -> Markup {
+    let render_text = |text: &str| masked_values.render_text(text);
+    render_ranges(text, ranges, render_text, |text| html! { mark { (render_text(text)) } })
 }
 
 /// Returns the parts of `text` that show `value` at `location`. They are ordered and disjoint.
@@ -130,7 +128,8 @@ mod tests {
         ] {
             let text = expected.replace(['«', '»'], "").replace('\'', "\"");
             let location = Location { route: String::new(), channel, field: field.into() };
-            let html = render_marked_text(&text, &find_marks(&text, &location, Some(value)));
+            let ranges = find_marks(&text, &location, Some(value));
+            let html = render_marked_text(&text, &ranges, &MaskedValues::default());
             let html = html.into_string().replace("<mark>", "«").replace("</mark>", "»");
             assert_eq!(
                 html.replace("&quot;", "'").replace("&gt;", ">").replace("&amp;", "&"),

@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use shadowtee_capture::{CaptureId, SessionId};
-use shadowtee_verdict::{Channel, DifferenceKind, RunSummary};
+use shadowtee_verdict::{Channel, DifferenceKind, OVERFLOW_KEY, RunSummary};
 
 use crate::{FirstCause, Group, Report};
 
@@ -61,13 +61,17 @@ fn is_whole_call(group: &Group) -> bool {
 }
 
 /// Returns what identifies a field wherever a response embeds it: its name and that of its parent.
-/// A status has none, as unrelated regressions change it alike.
+/// A status and `OVERFLOW_KEY` have none, as unrelated regressions share them.
 fn get_field_trait(group: &Group) -> Option<(Channel, &str, DifferenceKind)> {
     let field = group.location.field.as_str();
     let start = field.rmatch_indices('.').nth(1).map_or(0, |(index, _)| index + 1);
     let is_suffix = group.location.channel == Channel::Response;
     let name = if is_suffix { &field[start..] } else { field };
-    (field != "status").then_some((group.location.channel, name, group.kind))
+    (field != "status" && field != OVERFLOW_KEY).then_some((
+        group.location.channel,
+        name,
+        group.kind,
+    ))
 }
 
 /// A store write that only one side has is related to others only through its own request.

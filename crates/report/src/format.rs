@@ -11,6 +11,16 @@ pub fn format_count(count: u64) -> String {
     groups.join(",")
 }
 
+/// Returns `count` and the singular or plural of `noun`, such as `1,200 requests`.
+pub fn format_quantity(count: u64, noun: &str) -> String {
+    format!("{} {noun}{}", format_count(count), if count == 1 { "" } else { "s" })
+}
+
+/// Turns an RFC 3339 time in UTC into one such as `2027-01-07 12:00:00 UTC`.
+pub(crate) fn format_time(time: &str) -> String {
+    format!("{} UTC", time.split(['.', 'Z']).next().unwrap_or(time).replace('T', " "))
+}
+
 /// Returns a percentage. It is 0% or 100% only if `ratio` is exactly that.
 pub fn format_ratio(ratio: f64) -> String {
     if ratio == 0.0 || ratio == 1.0 {
@@ -20,23 +30,23 @@ pub fn format_ratio(ratio: f64) -> String {
     format!("{:.decimal_count$}%", ratio * 100.0)
 }
 
-/// Returns the channel, field and kind, such as `response body.total changed`.
+/// Returns the channel, field and kind, such as `response: status changed from 200 to 201`.
 pub fn describe_group(group: &Group) -> String {
-    describe_difference(&group.location, group.kind)
+    describe_difference(&group.location, group.kind, &group.status_change)
 }
 
 /// Like [`describe_group`], for any difference.
-pub fn describe_difference(location: &Location, kind: DifferenceKind) -> String {
+pub fn describe_difference(
+    location: &Location,
+    kind: DifferenceKind,
+    status_change: &Option<String>,
+) -> String {
     let kind = match kind {
         DifferenceKind::TypeChanged => "changed type",
         kind => kind.as_str(),
     };
-    format!("{}: {} {kind}", location.channel, location.field)
-}
-
-/// Returns what follows the description of a difference in a status, such as ` from 200 to 201`.
-pub fn format_status_change(status_change: &Option<String>) -> String {
-    status_change.iter().map(|change| format!(" from {change}")).collect()
+    let suffix = String::from_iter(status_change.iter().map(|change| format!(" from {change}")));
+    format!("{}: {} {kind}{suffix}", location.channel, location.field)
 }
 
 /// Returns the name and value of each side that has one. The candidate is always listed.

@@ -12,7 +12,8 @@ use shadowtee_verdict::{InconclusiveReason, MAX_ROUTE_COUNT, OVERFLOW_KEY, Side}
 use crate::acceptance::format_toml_pattern;
 use crate::uncompared::format_missing_waivers;
 use crate::{
-    Finding, Refusal, Report, ReportInput, RouteReport, describe_group, format_count, format_ratio,
+    Finding, GateStatus, Refusal, Report, ReportInput, RouteReport, describe_group, format_count,
+    format_quantity, format_ratio,
 };
 
 /// Whether the run supports a release.
@@ -20,6 +21,8 @@ use crate::{
 pub struct Gate {
     /// Whether no check failed.
     pub passed: bool,
+    /// Whether a failure is final.
+    pub status: GateStatus,
     /// Why it failed, with one line for all differences of a finding. Empty if it passed.
     pub reasons: Vec<String>,
     /// The waivers and rules that the uncompared effects and refusals lack, as TOML without reasons.
@@ -33,30 +36,43 @@ pub struct Gate {
 /// One requirement of the gate.
 #[derive(Clone, Debug, Serialize)]
 pub struct Check {
-    /// `comparisons`, `refusals`, `uncompared effects` or a route.
+    /// `comparisons`, `refusals`, `uncompared effects`, `selection` or a route.
     pub name: String,
     /// Why it failed. Empty if it passed.
     pub failures: Vec<String>,
     /// Whether it is an optional route without verdicts.
     pub is_skipped: bool,
+    /// The `failures` other than differences and a lack of coverage.
+    #[serde(skip)]
+    pub(crate) obstacles: Vec<String>,
+    /// Whether it is a route with too few conclusive verdicts.
+    #[serde(skip)]
+    pub(crate) lacks_coverage: bool,
 }
 
 impl Check {
-    fn new(name: &str, failures: impl IntoIterator<Item = String>) -> Self {
-        Self { name: name.into(), failures: failures.into_iter().collect(), is_skipped: false }
+    /// Returns a check that passes if `failures` is empty.
+    pub fn new(name: &str, failures: impl IntoIterator<Item = String>) -> Self {
+        let failures = Vec::from_iter(failures);
+        let (name, obstacles) = (name.into(), failures.clone());
+        Self { name, failures, is_skipped: false, obstacles, lacks_coverage: false }
     }
 }
 
 impl Gate {
     pub(crate) fn evaluate(report: &Report, results: &RunReport, input: ReportInput) -> Self {
-        let refusals = report.refusals.iter().filter(|refusal| refusal.accepted_reason.is_none());
+        let is_unaccepted = |refusal: &&Refusal| refusal.accepted_reason.is_none();
+        let other_refusals = report.list_other_refusals();
         let mut checks = vec![
             Check::new(
                 "comparisons",
                 check_comparisons(report, input)
                     .or_else(|| check_recordings(report, results, input)),
             ),
-            Check::new("refusals", refusals.clone().map(describe_refusal)),
+            Check::new(
+                "refusals",
+                other_refusals.iter().filter(is_unaccepted).map(describe_refusal),
+            ),
         ];
         if !report.uncompared_effects.is_empty() {
             let effects = report.uncompared_effects.iter();
@@ -66,20 +82,43 @@ impl Gate {
         let (settings, route_start) = (&input.compare.gate, checks.len());
         // The counts of a route say nothing once some of its verdicts may be under `OVERFLOW_KEY`.
         let has_counts = !input.summary.routes.contains_key(OVERFLOW_KEY);
-        checks.extend(report.routes.iter().map(|route| check_route(route, has_counts, settings)));
+        let route_settings = match report.run.mismatches_of {
+            Some(_) => &GateConfig { min_comparisons_per_route: 0, ..settings.clone() },
+            None => settings,
+        };
+        checks.extend(report.routes.iter().map(|it| check_route(it, has_counts, route_settings)));
 
         let other_reasons = checks.iter().flat_map(|check| {
             check.failures.iter().map(|failure| format!("{}: {failure}", check.name))
         });
         let findings = report.list_findings();
-        let reasons: Vec<_> = findings.iter().map(describe_finding).chain(other_reasons).collect();
+        let mut reasons: Vec<_> =
+            findings.iter().map(describe_finding).chain(other_reasons).collect();
         add_differences(&mut checks[route_start..], report);
+        let status = match report.run.state {
+            RunState::Running if !reasons.is_empty() => GateStatus::InProgress,
+            _ if !reasons.is_empty() => GateStatus::Failed,
+            _ if report.run.mismatches_of.is_some() => GateStatus::Partial,
+            _ => GateStatus::Passed,
+        };
+        if let Some(id) = report.run.mismatches_of {
+            let failure = format!(
+                "only the sessions that mismatched in run {id} were replayed; a release needs \
+                 `run start --range-of {id}`"
+            );
+            reasons.push(format!("selection: {failure}"));
+            checks.push(Check::new("selection", [failure]));
+        }
 
         let mut missing_waivers = format_missing_waivers(&report.uncompared_effects);
+        let increases = report.list_cost_increases().filter(|it| it.waiver_reason.is_none());
+        missing_waivers.extend(increases.map(|increase| increase.format_waiver()));
+        let refusals = report.refusals.iter().filter(is_unaccepted);
         let destinations = BTreeSet::from_iter(refusals.map(|refusal| &refusal.destination));
         missing_waivers.extend(destinations.into_iter().map(|name| format_refusal_rule(name)));
         Self {
             passed: reasons.is_empty(),
+            status,
             reasons,
             missing_waivers,
             settings: settings.clone(),
@@ -91,8 +130,8 @@ impl Gate {
 fn add_differences(route_checks: &mut [Check], report: &Report) {
     let mut failures_by_route = HashMap::<&str, Vec<_>>::new();
     for group in report.differences.iter().flat_map(|cause| cause.groups()) {
-        let failure =
-            format!("{} in {} requests", describe_group(group), format_count(group.count));
+        let count = format_quantity(group.count, "request");
+        let failure = format!("{} in {count}", describe_group(group));
         failures_by_route.entry(&group.location.route).or_default().push(failure);
     }
     for check in route_checks {
@@ -102,8 +141,8 @@ fn add_differences(route_checks: &mut [Check], report: &Report) {
 
 fn describe_finding(finding: &Finding) -> String {
     let group = finding.main_group();
-    let (route, count) = (&group.location.route, format_count(group.count));
-    let description = format!("{route}: {} in {count} requests", describe_group(group));
+    let (route, count) = (&group.location.route, format_quantity(group.count, "request"));
+    let description = format!("{route}: {} in {count}", describe_group(group));
     match (finding.groups().count() - 1, finding.count_routes()) {
         (0, _) => description,
         (other_count, 1) => format!("{description}, and {other_count} more on this route"),
@@ -165,14 +204,24 @@ fn check_comparisons(report: &Report, input: ReportInput) -> Option<String> {
              them; replay a later range"
         ));
     }
+    if let Some(count) = ledger.lost_verdict_count {
+        return Some(format!(
+            "a restore of the log has removed the verdicts of {} requests; replay the range again",
+            format_count(count)
+        ));
+    }
     if let Some(reason) = describe_interruption(report).filter(|_| ledger.pending > 0) {
         return Some(format!(
             "{} saved requests have no verdict, and {reason}",
             format_count(ledger.pending)
         ));
     }
+    if report.run.state == RunState::Running && report.run.end.is_some() {
+        return Some("the run has not finished".into());
+    }
     let unreported_count = ledger.unreported_estimate.unwrap_or(0);
-    let copied_count = ledger.copied - ledger.in_flight + unreported_count;
+    let skipped_count = ledger.dropped.get(DropReason::NotSelected);
+    let copied_count = ledger.copied - ledger.in_flight - skipped_count + unreported_count;
     let compared_ratio = ledger.compared as f64 / copied_count.max(1) as f64;
     let minimum = input.compare.gate.min_compared_ratio;
     (compared_ratio < minimum).then(|| {
@@ -188,7 +237,7 @@ fn check_comparisons(report: &Report, input: ReportInput) -> Option<String> {
 }
 
 /// Only a control tells the candidate's extra call from a dropped one, or shows that it omits a dropped one.
-/// Without one, the two counts must.
+/// In a stored run without one, the two counts must.
 fn check_recordings(report: &Report, results: &RunReport, input: ReportInput) -> Option<String> {
     if input.run.spec.control.is_some() {
         return None;
@@ -228,14 +277,16 @@ fn is_optional_route(route: &RouteReport, config: &GateConfig) -> bool {
 
 /// Checks everything but the route's differences.
 fn check_route(route: &RouteReport, has_counts: bool, config: &GateConfig) -> Check {
-    let mut failures = Vec::new();
-    if route.has_concurrency_regression {
+    let mut failures = Vec::from_iter(route.race_check.list_failures());
+    if route.has_concurrency_regression && failures.is_empty() {
         failures.push(format!(
             "concurrency regression: the candidate alone differed under concurrency in {} requests, the control in {}",
             format_count(route.unreproduced.candidate),
             format_count(route.unreproduced.control)
         ));
     }
+    let increases = route.list_cost_increases().filter(|it| it.waiver_reason.is_none());
+    failures.extend(increases.map(|increase| increase.describe()));
     let is_optional = !has_counts || is_optional_route(route, config);
     let count_verdicts = |reason| route.inconclusive_reasons.get(&reason).copied();
     if let Some(count) = count_verdicts(InconclusiveReason::NotReproduced) {
@@ -250,6 +301,7 @@ fn check_route(route: &RouteReport, has_counts: bool, config: &GateConfig) -> Ch
             format_count(count)
         ));
     }
+    let obstacles = failures.clone();
     let (conclusive_count, total) = (route.verdicts.conclusive(), route.verdicts.total());
     if !is_optional && conclusive_count < config.min_comparisons_per_route {
         failures.push(format!(
@@ -264,5 +316,7 @@ fn check_route(route: &RouteReport, has_counts: bool, config: &GateConfig) -> Ch
             config.min_conclusive_ratio
         ));
     }
-    Check { name: route.route.clone(), failures, is_skipped: is_optional && total == 0 }
+    let (is_skipped, lacks_coverage) =
+        (is_optional && total == 0, failures.len() > obstacles.len());
+    Check { name: route.route.clone(), failures, is_skipped, obstacles, lacks_coverage }
 }

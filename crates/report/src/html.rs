@@ -1,11 +1,15 @@
-//! The sign-off report: one HTML file without scripts or outside assets.
+//! The sections of a report as HTML, for the sign-off report and the web UI.
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use shadowtee_verdict::Example;
 
 use crate::blocks::{Block, Table};
-use crate::sections::{build_gate, build_noise, build_sections};
-use crate::{Group, Report, describe_group, format_count, list_values, render_evidence};
+use crate::sections::{build_gate, build_sections};
+use crate::{
+    Group, Report, describe_group, format_count, format_quantity, list_values, render_evidence,
+};
+
+const MAX_EXCERPT_ROW_COUNT: usize = 25;
 
 /// Returns a complete document with the report's style sheet. `head` follows that style sheet.
 pub fn render_document(title: &str, head: Markup, body: Markup) -> String {
@@ -25,29 +29,16 @@ pub fn render_document(title: &str, head: Markup, body: Markup) -> String {
     document.into_string()
 }
 
-/// Returns the report as a complete HTML document.
-pub fn render_html(report: &Report) -> String {
-    let title = format!("Sign-off report: {}, run {}", report.run.candidate.name, report.run.id);
-    let mut blocks = build_sections(report, usize::MAX);
-    blocks.extend(build_noise(report));
-    blocks
-        .extend([Block::Heading("Masking policy".into()), Block::Code(report.run.policy.clone())]);
-    let head = html! {
-        meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'";
-    };
-    let body = html! {
-        h1 { (title) }
-        (render_gate_html(report))
-        @for block in &blocks { (render_block(block)) }
-    };
-    render_document(&title, head, body)
-}
-
-/// Returns the result of the release gate, with every reason for a failure.
+/// Returns the result of the release gate, with the first reasons for a failure.
 pub fn render_gate_html(report: &Report) -> Markup {
     html! {
-        section.gate.passed[report.gate.passed] {
-            @for block in &build_gate(report) { (render_block(block)) }
+        section.gate.(report.gate.status.get_class()) {
+            @for block in build_gate(report) {
+                @match block {
+                    Block::Code(text) => details { summary { "Show the rules" } pre { (text) } },
+                    block => (render_excerpt(report, block)),
+                }
+            }
         }
     }
 }
@@ -62,10 +53,31 @@ pub fn render_sections(report: &Report, titles: &[&str]) -> Markup {
         }
         is_selected
     });
-    html! { @for block in &blocks { (render_block(block)) } }
+    html! { @for block in blocks { (render_excerpt(report, block)) } }
 }
 
-fn render_block(block: &Block) -> Markup {
+/// Renders at most `MAX_EXCERPT_ROW_COUNT` rows of a list or table.
+fn render_excerpt(report: &Report, mut block: Block) -> Markup {
+    fn truncate_rows<T>(rows: &mut Vec<T>) -> usize {
+        rows.drain(rows.len().min(MAX_EXCERPT_ROW_COUNT)..).len()
+    }
+    let omitted_count = match &mut block {
+        Block::List(items) => truncate_rows(items),
+        Block::Table(table) => truncate_rows(&mut table.rows),
+        _ => 0,
+    };
+    html! {
+        (render_block(report, &block))
+        @if omitted_count > 0 {
+            p.note {
+                code { "shadowtee report --run " (report.run.id) @if let Some(baseline) = &report.baseline { " --baseline " (baseline.run) } " --check" }
+                " lists " (format_count(omitted_count as u64)) " more."
+            }
+        }
+    }
+}
+
+pub(crate) fn render_block(report: &Report, block: &Block) -> Markup {
     match block {
         Block::Heading(text) => html! { h2 { (text) } },
         Block::Paragraph(text) => html! { p { (text) } },
@@ -75,14 +87,14 @@ fn render_block(block: &Block) -> Markup {
         Block::Group(number, group, related) => html! {
             article {
                 h3 { (number) ". " (group.location.route) " " code { (describe_group(group)) } }
-                (render_occurrences(group, true))
+                (render_occurrences(report, group, true))
                 @for (label, group) in related {
                     details {
                         summary {
                             (label) " " (group.location.route) " " code { (describe_group(group)) }
                             " (" (format_count(group.count)) ")"
                         }
-                        (render_occurrences(group, false))
+                        (render_occurrences(report, group, false))
                     }
                 }
             }
@@ -109,14 +121,14 @@ fn render_table(table: &Table) -> Markup {
 }
 
 /// With `is_expanded`, the first example shows its evidence without a click, and so in print.
-fn render_occurrences(group: &Group, is_expanded: bool) -> Markup {
+fn render_occurrences(report: &Report, group: &Group, is_expanded: bool) -> Markup {
     html! {
-        p { (format_count(group.count)) " requests, " (group.first_time) " to " (group.last_time) }
+        p { (format_quantity(group.count, "request")) ", " (group.first_time) " to " (group.last_time) }
         @for (index, example) in group.examples.iter().enumerate() {
             details open[is_expanded && index == 0] {
                 summary { (render_values(example)) }
                 p { "Capture " (example.capture_id) " in session " (example.session) " at " (example.timestamp) }
-                (render_evidence(&group.location, example))
+                (render_evidence(report, &group.location, example))
             }
         }
     }

@@ -4,23 +4,26 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use shadowtee_capture::{Fingerprint, RunId, Timestamp};
-use shadowtee_cluster::{NamedService, ReportLedger, Run, RunReport, RunState};
+use shadowtee_cluster::{NamedService, ReportLedger, Run, RunProgress, RunReport, RunState};
 use shadowtee_config::{CompareConfig, CompareRule, RuleAction};
 use shadowtee_diff::matches_pattern;
-use shadowtee_masking::{Direction, Policy};
+use shadowtee_masking::{Direction, Policy, hide_encrypted_arguments};
 use shadowtee_verdict::{
-    DifferenceKind, Disposition, FieldCounts, InconclusiveReason, RouteSummary, RunSummary, Side,
-    SideSummary, Stage, UnreproducedCounts, VerdictCounts,
+    CostMetric, DelayQuantiles, DifferenceKind, Disposition, FieldCounts, InconclusiveReason,
+    LatencyHistogram, RouteCost, RouteSummary, RunSummary, Side, SideSummary, Stage,
+    UnreproducedCounts, VerdictCounts,
 };
 
 use crate::acceptance::{Acceptances, rule_accepts};
 use crate::calibration::propose_changes;
 use crate::causes::{SortedGroups, describe_status_change, sort_groups};
 use crate::concurrency::is_concurrency_regression;
+use crate::cost::{MetricReport, describe_route_cost};
 use crate::inconclusive::list_inconclusive_causes;
+use crate::races::{RaceCheck, get_race_location};
 use crate::refusals::{list_locations, list_refusals};
 use crate::uncompared::list_uncompared_effects;
-use crate::untested::list_untested;
+use crate::untested::{MaskedInputs, list_masked_inputs, list_untested};
 use crate::{
     AcceptedGroup, BaselineComparison, FirstCause, Gate, Group, InconclusiveCause, Proposal,
     Refusal, UncomparedEffect,
@@ -39,6 +42,12 @@ pub(crate) struct ReportInput<'a> {
 pub struct Report {
     /// What was replayed against what.
     pub run: RunDescription,
+    /// The cluster time at which the results were read, in RFC 3339.
+    pub created_at: String,
+    /// Present while the run is running.
+    pub progress: Option<RunProgress>,
+    /// The time from a capture to the commit of its verdict, over the whole of a live run.
+    pub verdict_delay: Option<DelayQuantiles>,
     /// What is wrong with the cluster or with this run, while it is running.
     pub problems: Vec<String>,
     /// What became of each copied request.
@@ -86,6 +95,12 @@ pub struct Report {
     pub baseline: Option<BaselineComparison>,
     /// The release gate.
     pub gate: Gate,
+    /// The policy that masked the run's captures.
+    #[serde(skip)]
+    pub policy: Policy,
+    /// The tokenized inputs on which the service may branch.
+    #[serde(skip)]
+    pub(crate) masked_inputs: MaskedInputs,
 }
 
 /// The identity of a run. Times are RFC 3339.
@@ -103,6 +118,9 @@ pub struct RunDescription {
     pub start: String,
     /// The end of the replayed range, if it has one.
     pub end: Option<String>,
+    /// If set, only the sessions that had a mismatch in this earlier run were replayed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mismatches_of: Option<RunId>,
     /// A digest of the masking key, policy and algorithm.
     pub masking_fingerprint: Fingerprint,
     /// The masking policy.
@@ -133,7 +151,10 @@ pub struct RouteReport {
     pub stages: BTreeMap<Stage, u64>,
     /// Its differences that appeared only under concurrency.
     pub unreproduced: UnreproducedCounts,
-    /// Whether the candidate has significantly more of those than the control.
+    /// What forced overlaps of its requests have shown.
+    pub race_check: RaceCheck,
+    /// Whether it has a race that is not accepted, or significantly more `unreproduced` differences of the
+    /// candidate than of the control.
     pub has_concurrency_regression: bool,
     /// Its inconclusive verdicts by reason.
     pub inconclusive_reasons: BTreeMap<InconclusiveReason, u64>,
@@ -145,6 +166,8 @@ pub struct RouteReport {
     pub candidate: Option<Performance>,
     /// The fields with generated values, and the number of requests that had each.
     pub noise: FieldCounts,
+    /// What its requests cost.
+    pub cost: BTreeMap<CostMetric, MetricReport>,
 }
 
 /// The latency and error rate of one side on one route.
@@ -159,9 +182,11 @@ pub struct Performance {
 }
 
 impl Performance {
-    fn new(summary: &SideSummary) -> Option<Self> {
+    /// Omits `cold_latencies`, unless there are no others.
+    fn new(summary: &SideSummary, cold_latencies: &LatencyHistogram) -> Option<Self> {
+        let latencies = summary.get_warm_latencies(cold_latencies);
         let get_milliseconds =
-            |quantile| Some(summary.latency.get_quantile(quantile)?.as_micros() as f64 / 1000.0);
+            |quantile| Some(latencies.get_quantile(quantile)?.as_micros() as f64 / 1000.0);
         Some(Self {
             p50_ms: get_milliseconds(0.5)?,
             p99_ms: get_milliseconds(0.99)?,
@@ -171,20 +196,29 @@ impl Performance {
 }
 
 impl RouteReport {
-    fn new(route: &str, summary: &RouteSummary, has_control: bool) -> Self {
+    fn new(
+        route: &str,
+        summary: &RouteSummary,
+        cost: Option<&RouteCost>,
+        has_control: bool,
+    ) -> Self {
+        let [cold_candidate, cold_control] =
+            cost.map(|it| it.cold_latencies.clone()).unwrap_or_default();
         Self {
             route: route.into(),
             verdicts: summary.verdicts,
             rule_dependent_matches: summary.rule_dependent_count,
             stages: summary.stages.clone(),
             unreproduced: summary.unreproduced,
+            race_check: RaceCheck::default(),
             has_concurrency_regression: has_control
                 && is_concurrency_regression(summary.unreproduced),
             inconclusive_reasons: summary.inconclusive_reasons.clone(),
-            production: Performance::new(&summary.production),
-            control: Performance::new(&summary.control),
-            candidate: Performance::new(&summary.candidate),
+            production: Performance::new(&summary.production, &LatencyHistogram::default()),
+            control: Performance::new(&summary.control, &cold_control),
+            candidate: Performance::new(&summary.candidate, &cold_candidate),
             noise: summary.noise.clone(),
+            cost: BTreeMap::new(),
         }
     }
 }
@@ -199,13 +233,26 @@ impl Report {
         let SortedGroups { causes, accepted, unattributed } = sort_groups(summary, &acceptances);
         // The policy was valid when the run started.
         let policy = Policy::parse_stored(&run.policy.text).unwrap_or_default();
-        let routes = list_routes(&policy, summary, run.spec.control.is_some());
+        let mut routes = list_routes(&policy, summary, run.spec.control.is_some());
+        for route in &mut routes {
+            if let Some(cost) = summary.costs.get(&route.route) {
+                route.cost = describe_route_cost(&route.route, cost, &compare.gate.waivers);
+            }
+            if let Some(checks) = summary.race_checks.get(&route.route) {
+                route.race_check = RaceCheck::new(&route.route, checks, &acceptances);
+                route.has_concurrency_regression |= route.race_check.list_failures().count() > 0;
+            }
+        }
         let mut stages = BTreeMap::new();
         for (&stage, count) in routes.iter().flat_map(|route| &route.stages) {
             *stages.entry(stage).or_default() += count;
         }
         let uncompared_effects = list_uncompared_effects(summary, &compare.gate.waivers);
+        let masked_inputs = list_masked_inputs(input, &policy, &results.unclassified_fields);
         let mut report = Self {
+            created_at: results.created_at.to_string(),
+            progress: results.progress.clone(),
+            verdict_delay: summary.verdict_delays.get_quantiles(),
             run: describe_run(run, summary),
             problems: results.problems.clone(),
             ledger: ledger.clone(),
@@ -219,13 +266,13 @@ impl Report {
             accepted_differences: accepted,
             unattributed_differences: unattributed,
             refusals: list_refusals(summary, &acceptances),
-            untested: list_untested(input, &routes, &policy, results),
+            untested: list_untested(input, &routes, &masked_inputs, results),
+            unused_rules: list_unused_rules(input, &acceptances, &uncompared_effects, &routes),
             routes,
             unclassified_fields: results.unclassified_fields.clone(),
             schema_changes: summary.schema_changes.iter().cloned().collect(),
             database_connections: summary.database_connections.clone(),
             rule_usage: summary.rule_usage.clone(),
-            unused_rules: list_unused_rules(input, &acceptances, &uncompared_effects),
             uncompared_effects,
             timeline: summary
                 .timeline
@@ -234,6 +281,8 @@ impl Report {
                 .collect(),
             baseline: None,
             gate: Gate::default(),
+            policy,
+            masked_inputs,
         };
         report.gate = Gate::evaluate(&report, results, input);
         report
@@ -244,6 +293,7 @@ fn list_unused_rules(
     ReportInput { run, summary, compare, .. }: ReportInput,
     acceptances: &Acceptances,
     effects: &[UncomparedEffect],
+    routes: &[RouteReport],
 ) -> Vec<String> {
     // The report applies an `accept` rule to groups and refusals that the workers did not accept.
     let accepts_anything = |rule: &CompareRule| {
@@ -255,6 +305,12 @@ fn list_unused_rules(
             let status_change = describe_status_change(group);
             rule_accepts(rule, &group.key.location, group.key.kind, status_change.as_deref())
         }) || refusals.any(|location| rule_accepts(rule, &location, DifferenceKind::Refused, None))
+            || summary.race_checks.iter().any(|(route, checks)| {
+                let mut races = checks.races.iter();
+                races.any(|race| {
+                    rule_accepts(rule, &get_race_location(route, race), race.kind, None)
+                })
+            })
     };
     let other_rules =
         run.spec.compare.rules.iter().filter(|rule| rule.action != RuleAction::Accept);
@@ -263,6 +319,9 @@ fn list_unused_rules(
     let waivers = compare.gate.waivers.iter();
     let waivers =
         waivers.filter(|waiver| !effects.iter().any(|effect| effect.is_waived_by(waiver)));
+    let waivers = waivers.filter(|waiver| {
+        !routes.iter().flat_map(RouteReport::list_cost_increases).any(|it| it.is_waived_by(waiver))
+    });
     let names = names.into_iter().filter(|name| !summary.rule_usage.contains_key(name));
     names.chain(waivers.map(ToString::to_string)).collect()
 }
@@ -271,7 +330,7 @@ fn describe_run(run: &Run, summary: &RunSummary) -> RunDescription {
     let describe = |side, service: &NamedService| ServiceDescription {
         image_digests: summary.image_digests.get(&side).into_iter().flatten().cloned().collect(),
         name: service.name.clone(),
-        command: service.config.command.clone(),
+        command: hide_encrypted_arguments(&service.config.command),
     };
     RunDescription {
         id: run.id,
@@ -280,6 +339,7 @@ fn describe_run(run: &Run, summary: &RunSummary) -> RunDescription {
         control: run.spec.control.as_ref().map(|control| describe(Side::Control, control)),
         start: run.start.to_string(),
         end: run.end.as_ref().map(Timestamp::to_string),
+        mismatches_of: run.spec.mismatches_of,
         masking_fingerprint: run.policy.fingerprint,
         policy: Policy::get_readable_text(&run.policy.text).into(),
     }
@@ -289,16 +349,21 @@ fn describe_run(run: &Run, summary: &RunSummary) -> RunDescription {
 fn list_routes(policy: &Policy, summary: &RunSummary, has_control: bool) -> Vec<RouteReport> {
     let (mut routes, mut compared_methods) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
     for (route, counts) in &summary.routes {
-        routes.push(RouteReport::new(route, counts, has_control));
+        routes.push(RouteReport::new(route, counts, summary.costs.get(route), has_control));
         if let Some((method, template)) = route.split_once(' ') {
             compared_methods.entry(template).or_default().push(method);
         }
     }
+    // A check can be committed before the verdicts of its requests.
+    let checked = summary.race_checks.keys().filter(|route| !summary.routes.contains_key(*route));
+    routes.extend(
+        checked.map(|route| RouteReport::new(route, &Default::default(), None, has_control)),
+    );
     for (method, template) in policy.list_routes(Direction::Inbound) {
         let mut methods = compared_methods.get(template).into_iter().flatten();
         if !methods.any(|compared| matches_pattern(method, compared)) {
             let route = format!("{method} {template}");
-            routes.push(RouteReport::new(&route, &RouteSummary::default(), has_control));
+            routes.push(RouteReport::new(&route, &RouteSummary::default(), None, has_control));
         }
     }
     routes

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use shadowtee_verdict::{Channel, DifferenceKind, Location, RefusalSummary, RunSummary, Side};
 
+use crate::Report;
 use crate::acceptance::Acceptances;
 
 /// The refused attempts of one side to reach one destination.
@@ -53,4 +54,21 @@ pub(crate) fn list_refusals(summary: &RunSummary, acceptances: &Acceptances) -> 
         }
     }
     refusals
+}
+
+impl Report {
+    /// Returns the [`refusals`](Self::refusals) without the attempts that a finding already shows.
+    pub(crate) fn list_other_refusals(&self) -> Vec<Refusal> {
+        let groups = self.differences.iter().flat_map(|cause| cause.groups());
+        let groups = groups.filter(|group| group.kind == DifferenceKind::Refused);
+        let locations = Vec::from_iter(groups.map(|group| &group.location));
+        let mut refusals = self.refusals.clone();
+        for refusal in refusals.iter_mut().filter(|refusal| refusal.side == Side::Candidate) {
+            for location in locations.iter().filter(|it| it.field == refusal.destination) {
+                refusal.count -= refusal.routes.remove(&location.route).unwrap_or(0);
+            }
+        }
+        refusals.retain(|refusal| refusal.count > 0);
+        refusals
+    }
 }

@@ -3,7 +3,9 @@
 use shadowtee_verdict::Stage;
 
 use crate::blocks::{Block, add_section, build_table};
-use crate::format::format_status_change;
+use crate::cost::build_cost_blocks;
+use crate::progress::{format_delay, format_progress_line};
+use crate::races::build_race_blocks;
 use crate::{Performance, Report, ServiceDescription, describe_group, format_count, format_ratio};
 
 /// A report lists this many fields for each inconclusive reason. JSON has all.
@@ -19,14 +21,13 @@ pub(crate) fn build_sections(report: &Report, max_row_count: usize) -> Vec<Block
     add_section(&mut blocks, "Changes since the baseline", build_baseline(report));
     let mut causes: Vec<_> = report.list_findings().into_iter().map(Block::from).collect();
     if causes.is_empty() {
-        let is_empty = report.verdicts.conclusive() == 0;
-        let text =
-            if is_empty { "No request has a conclusive verdict yet." } else { "None found." };
-        causes.push(Block::Paragraph(text.into()));
+        causes.push(Block::Paragraph(report.describe_absence_of_findings().into()));
     }
     add_section(&mut blocks, "Differences, by first cause", causes);
     add_section(&mut blocks, "Accepted differences", vec![build_accepted(report)]);
     add_section(&mut blocks, "Uncompared effects", vec![build_uncompared_effects(report)]);
+    add_section(&mut blocks, "Cost of a request", build_cost_blocks(report));
+    add_section(&mut blocks, "Race check", build_race_blocks(report));
     add_section(&mut blocks, "Differences under concurrency", build_unreproduced(report));
     add_section(
         &mut blocks,
@@ -34,7 +35,7 @@ pub(crate) fn build_sections(report: &Report, max_row_count: usize) -> Vec<Block
         vec![build_refusals(report), list_refusal_causes(report)],
     );
     add_section(&mut blocks, "Database connections", vec![build_database_connections(report)]);
-    add_section(&mut blocks, "Schema changes", vec![Block::List(report.schema_changes.clone())]);
+    add_section(&mut blocks, "Schema changes", vec![list_schema_changes(report)]);
     add_section(&mut blocks, "Inconclusive verdicts", build_inconclusive_causes(report));
     add_section(
         &mut blocks,
@@ -50,7 +51,7 @@ pub(crate) fn build_sections(report: &Report, max_row_count: usize) -> Vec<Block
     blocks
 }
 
-fn build_identity(report: &Report) -> Block<'_> {
+pub(crate) fn build_identity(report: &Report) -> Block<'_> {
     let run = &report.run;
     let describe = |service: &ServiceDescription| {
         let images = service.image_digests.iter().map(|digest| format!("image {digest}"));
@@ -68,7 +69,24 @@ fn build_identity(report: &Report) -> Block<'_> {
         ("captures", format!("{} to {} ({state})", run.start, run.end.as_deref().unwrap_or("now"))),
         ("masking", run.masking_fingerprint.to_string()),
     ];
-    build_table(&[], rows.map(|(name, value)| vec![name.into(), value]))
+    let optional_rows = [
+        ("sessions", run.mismatches_of.map(|id| format!("only those that mismatched in run {id}"))),
+        ("progress", report.progress.as_ref().map(format_progress_line)),
+        ("verdict delay", report.verdict_delay.map(format_delay)),
+    ];
+    let optional_rows = optional_rows.into_iter().filter_map(|(name, value)| Some((name, value?)));
+    build_table(
+        &[],
+        rows.into_iter().chain(optional_rows).map(|(name, value)| vec![name.into(), value]),
+    )
+}
+
+/// A migration's `added column` is listed once, although the comparison of rows finds it too.
+fn list_schema_changes(report: &Report) -> Block<'_> {
+    let changes = &report.schema_changes;
+    let migrated = Vec::from_iter(changes.iter().filter_map(|it| it.split_once("'s migration ")));
+    let is_repeated = |change: &&String| migrated.iter().any(|(_, action)| action == change);
+    Block::List(changes.iter().filter(|change| !is_repeated(change)).cloned().collect())
 }
 
 fn build_ledger(report: &Report) -> Block<'_> {
@@ -142,12 +160,12 @@ fn build_baseline(report: &Report) -> Vec<Block<'_>> {
     ]
 }
 
-fn build_accepted(report: &Report) -> Block<'_> {
+pub(crate) fn build_accepted(report: &Report) -> Block<'_> {
     let rows = report.accepted_differences.iter().map(|accepted| {
         let (group, approval) = (&accepted.group, accepted.approval.clone());
         vec![
             group.location.route.clone(),
-            describe_group(group) + &format_status_change(&group.status_change),
+            describe_group(group),
             format_count(group.count),
             approval.reason,
             approval.approver.unwrap_or_else(|| "a rule".into()),
@@ -207,18 +225,23 @@ fn build_inconclusive_causes(report: &Report) -> Vec<Block<'_>> {
     blocks.collect()
 }
 
-/// Lists the routes on which not every verdict came from the concurrent replay without a rule.
+/// Lists the routes with a match by rule, and all routes if the run's verdicts have several sources of state.
 fn build_stages(report: &Report) -> Block<'_> {
-    let routes = report.routes.iter().filter(|route| {
-        route.rule_dependent_matches > 0
-            || route.stages.keys().any(|&stage| stage != Stage::Concurrent)
-    });
+    let get_heading = |stage: &Stage| match stage {
+        Stage::Concurrent => "concurrent",
+        Stage::PointInTime => "on production's rows",
+        Stage::Session => "on the session's writes",
+    };
+    let stages = report.stages.keys();
+    let routes =
+        report.routes.iter().filter(|route| route.rule_dependent_matches > 0 || stages.len() > 1);
     let rows = routes.map(|route| {
-        let counts = Stage::ALL.iter().map(|stage| route.stages.get(stage).copied().unwrap_or(0));
+        let counts = stages.clone().map(|stage| route.stages.get(stage).copied().unwrap_or(0));
         let counts = counts.chain([route.rule_dependent_matches]).map(format_count);
         [route.route.clone()].into_iter().chain(counts).collect()
     });
-    build_table(&["route", "concurrent", "point in time", "session", "matches by rule"], rows)
+    let headings = ["route"].into_iter().chain(stages.clone().map(get_heading));
+    build_table(&Vec::from_iter(headings.chain(["matches by rule"])), rows)
 }
 
 fn list_refusal_causes(report: &Report) -> Block<'_> {
@@ -238,7 +261,7 @@ fn build_database_connections(report: &Report) -> Block<'_> {
 }
 
 fn build_refusals(report: &Report) -> Block<'_> {
-    let rows = report.refusals.iter().map(|refusal| {
+    let rows = report.list_other_refusals().into_iter().map(|refusal| {
         let mut sources: Vec<_> = refusal.routes.keys().cloned().collect();
         if refusal.routes.values().sum::<u64>() < refusal.count {
             sources.push("no known request".into());
@@ -304,7 +327,6 @@ fn build_routes(report: &Report) -> Block<'_> {
 /// Returns the gate's result and each reason for it.
 pub(crate) fn build_gate(report: &Report) -> Vec<Block<'_>> {
     let (gate, mut blocks) = (&report.gate, Vec::new());
-    let result = if gate.passed { "passed" } else { "FAILED" };
     let mut content = vec![Block::List(gate.reasons.clone())];
     if !gate.missing_waivers.is_empty() {
         let advice =
@@ -322,7 +344,7 @@ pub(crate) fn build_gate(report: &Report) -> Vec<Block<'_>> {
         settings.min_compared_ratio,
         settings.optional_routes
     )));
-    add_section(&mut blocks, &format!("Release gate: {result}"), content);
+    add_section(&mut blocks, &format!("Release gate: {}", report.describe_result()), content);
     blocks
 }
 

@@ -2,7 +2,7 @@
 
 use crate::blocks::{Block, Table};
 use crate::sections::{build_calibration, build_gate, build_noise, build_sections};
-use crate::{Group, Report, describe_group, format_count, list_values};
+use crate::{Group, Report, describe_group, format_count, format_quantity, list_values};
 
 /// The text format lists this many unattributed groups, and related groups of each finding.
 const MAX_BRIEF_ROW_COUNT: usize = 10;
@@ -66,9 +66,8 @@ impl Lines {
         self.add(
             5,
             &format!(
-                "{} {}, {} to {}",
-                format_count(group.count),
-                if group.count == 1 { "request" } else { "requests" },
+                "{}, {} to {}",
+                format_quantity(group.count, "request"),
                 group.first_time,
                 group.last_time
             ),

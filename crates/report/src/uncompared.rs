@@ -3,12 +3,16 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use shadowtee_config::Waiver;
+use shadowtee_config::{Waiver, WaiverKind};
 use shadowtee_diff::matches_pattern;
 use shadowtee_verdict::{RunSummary, Side, UncomparedKind};
 
 use crate::acceptance::format_toml_pattern;
 use crate::format_count;
+
+/// One pair can be unusable by chance.
+const MIN_UNCHECKED_PAIR_COUNT: u64 = 2;
+const TELEMETRY_REASON: &str = "The stub receives only telemetry";
 
 /// Something that one side did, and that was not compared.
 #[derive(Clone, Debug, Serialize)]
@@ -27,7 +31,7 @@ pub struct UncomparedEffect {
 
 impl UncomparedEffect {
     pub(crate) fn is_waived_by(&self, waiver: &Waiver) -> bool {
-        waiver.kind == self.kind
+        waiver.kind == WaiverKind::Effect(self.kind)
             && waiver.side.is_none_or(|side| side == self.side)
             && matches_pattern(&waiver.name, &self.name)
     }
@@ -58,6 +62,10 @@ impl UncomparedEffect {
                 "the {side} wrote rows of {name} ({count}), which has a constraint that the snapshot \
                  does not enforce; `policy check --database` names the columns to keep"
             ),
+            UncomparedKind::UncheckedRace => format!(
+                "{name} changes rows, and no pair of its requests could be checked for a race ({count})"
+            ),
+            UncomparedKind::Telemetry => format!("the {side} sent telemetry to {name} ({count})"),
             UncomparedKind::SchemaChange => format!("the running {side} executed {name} ({count})"),
             UncomparedKind::MigrationSchema => format!("the {side}'s migration {name}"),
             UncomparedKind::MigrationData => {
@@ -71,11 +79,26 @@ pub(crate) fn list_uncompared_effects(
     summary: &RunSummary,
     waivers: &[Waiver],
 ) -> Vec<UncomparedEffect> {
-    let effects = summary.uncompared_effects.iter().map(|(side, kind, name, count)| {
-        let effect = UncomparedEffect { side, kind, name: name.into(), count, waiver_reason: None };
-        let waiver = waivers.iter().find(|waiver| effect.is_waived_by(waiver));
-        UncomparedEffect { waiver_reason: waiver.map(|waiver| waiver.reason.clone()), ..effect }
+    let has_checked_write =
+        summary.race_checks.values().any(|it| it.planned_write_count > 0 && it.checked_count > 0);
+    let unchecked_routes = summary.race_checks.iter().filter_map(|(route, checks)| {
+        let skipped_count = checks.planned_write_count.min(checks.skipped_count);
+
+        // No rows serve both requests of some routes' pairs, which must not fail a correct candidate.
+        let count = if has_checked_write { 0 } else { skipped_count };
+        let effect = (Side::Candidate, UncomparedKind::UncheckedRace, route.as_str(), count);
+        (checks.checked_count == 0 && count >= MIN_UNCHECKED_PAIR_COUNT).then_some(effect)
     });
+    let effects = summary.uncompared_effects.iter().chain(unchecked_routes).map(
+        |(side, kind, name, count)| {
+            let effect =
+                UncomparedEffect { side, kind, name: name.into(), count, waiver_reason: None };
+            let waiver = waivers.iter().find(|waiver| effect.is_waived_by(waiver));
+            let stub_reason = (kind == UncomparedKind::Telemetry).then_some(TELEMETRY_REASON);
+            let reason = waiver.map(|waiver| &*waiver.reason).or(stub_reason);
+            UncomparedEffect { waiver_reason: reason.map(String::from), ..effect }
+        },
+    );
     effects.collect()
 }
 

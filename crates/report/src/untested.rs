@@ -9,11 +9,14 @@ use shadowtee_verdict::{InconclusiveReason, RouteSummary};
 use crate::calibration::{list_name_words, list_tokenized_fields, may_be_kept, quote};
 use crate::{MaskedField, ReportInput, RouteReport, format_count};
 
+/// Selectors by the TOML key of their section in the policy.
+pub(crate) type MaskedInputs = BTreeMap<String, BTreeSet<String>>;
+
 /// Returns one sentence for each gap.
 pub(crate) fn list_untested(
     input: ReportInput,
     routes: &[RouteReport],
-    policy: &Policy,
+    masked_inputs: &MaskedInputs,
     results: &RunReport,
 ) -> Vec<String> {
     let uncovered = routes.iter().filter(|route| route.verdicts.conclusive() == 0);
@@ -39,7 +42,18 @@ pub(crate) fn list_untested(
     for (route, summary) in &input.summary.routes {
         untested.extend(describe_divergence(route, summary));
     }
-    untested.extend(describe_masked_branches(input, policy, &results.unclassified_fields));
+    untested.extend(masked_inputs.iter().map(|(section, selectors)| {
+        let list = Vec::from_iter(selectors.iter().map(String::as_str)).join(", ");
+        format!(
+            "Branches on the real values of these tokenized inputs of [{section}] did not run: {list}."
+        )
+    }));
+    let unchecked = input.summary.race_checks.iter().filter(|(_, it)| it.checked_count == 0);
+    untested.extend(
+        unchecked
+            .filter(|(_, checks)| checks.planned_write_count.min(checks.skipped_count) > 0)
+            .map(|(route, _)| format!("{route} changes rows, and was not checked for races.")),
+    );
     untested
 }
 
@@ -69,11 +83,11 @@ fn describe_divergence(route: &str, summary: &RouteSummary) -> Vec<String> {
 /// Lists the tokenized inputs on which the service may branch, by section of the policy. Both sides
 /// take the default branch, so a request can match although the branch that production took is wrong.
 /// Each of `unclassified_fields` is `METHOD template: selector`.
-fn describe_masked_branches(
+pub(crate) fn list_masked_inputs(
     input: ReportInput,
     policy: &Policy,
     unclassified_fields: &[String],
-) -> Vec<String> {
+) -> MaskedInputs {
     let unclassified = unclassified_fields.iter().filter_map(|field| {
         let (route, selector) = field.split_once(": ")?;
         let is_inbound = input.summary.routes.contains_key(route);
@@ -85,17 +99,11 @@ fn describe_masked_branches(
     let is_identifier = |field: &MaskedField| {
         list_name_words(&field.selector).first().is_some_and(|word| word == "id")
     };
-    let mut selectors = BTreeMap::<_, BTreeSet<_>>::new();
+    let mut selectors = MaskedInputs::new();
     for field in list_tokenized_fields(policy).chain(unclassified) {
         if may_be_kept(&field) && !is_identifier(&field) {
             selectors.entry(field.section).or_default().insert(field.selector);
         }
     }
-    let describe = |(section, selectors): (String, BTreeSet<String>)| {
-        let list = Vec::from_iter(selectors).join(", ");
-        format!(
-            "Branches on the real values of these tokenized inputs of [{section}] did not run: {list}."
-        )
-    };
-    selectors.into_iter().map(describe).collect()
+    selectors
 }

@@ -1,7 +1,11 @@
 //! The gate, the calibration and each format, from a summary built by hand.
 
+#[path = "report/cost.rs"]
+mod cost;
 #[path = "report/gate.rs"]
 mod gate;
+#[path = "report/sign_off.rs"]
+mod sign_off;
 
 use serde_json::json;
 use shadowtee_capture::{DropReason, Fingerprint, Timestamp};
@@ -43,6 +47,7 @@ fn build_results(match_count: u64) -> RunReport {
         summary: RunSummary::default(),
         unclassified_fields: Vec::new(),
         problems: Vec::new(),
+        progress: None,
     };
     for route in [CHECKOUT, "GET /orders/{id}"] {
         (0..match_count)

@@ -96,7 +96,13 @@ impl Credentials {
     pub fn load(directory: &Path, role: Role) -> Result<Self, CredentialsError> {
         let roots = parse_file(&directory.join(AUTHORITY_FILE_NAME), |text| {
             let mut roots = RootCertStore::empty();
-            roots.add(CertificateDer::from_pem_slice(text)?)?;
+            // Two authorities are trusted while the nodes move from one to the other.
+            for certificate in CertificateDer::pem_slice_iter(text) {
+                roots.add(certificate?)?;
+            }
+            if roots.is_empty() {
+                return Err("it has no certificate".into());
+            }
             Ok(Arc::new(roots))
         })?;
         parse_file(&get_role_path(directory, role), |text| Self::parse_identity(text, role, roots))

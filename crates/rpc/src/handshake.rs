@@ -14,7 +14,9 @@ use crate::{Credentials, Role, Stream};
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
 const MAGIC: [u8; 4] = *b"STRP";
-const PROTOCOL_VERSION: u16 = 1;
+/// Rises with each release that changes a message or a replicated format. Processes with different
+/// versions refuse each other, so no other code needs to know the release of a peer.
+const PROTOCOL_VERSION: u16 = 2;
 
 /// rustls reads 4 KiB at a time; this buffer under it keeps the system calls large.
 const READ_BUFFER_BYTES: usize = 128 << 10;
@@ -73,7 +75,10 @@ impl Identity {
         if magic != MAGIC {
             fail("the peer is not a shadowtee node".into())
         } else if version != PROTOCOL_VERSION {
-            fail(format!("the peer uses protocol version {version}, expected {PROTOCOL_VERSION}"))
+            fail(format!(
+                "the peer runs another release (protocol version {version}, expected {PROTOCOL_VERSION}); \
+                 all nodes except gateways and recorders must run the same one"
+            ))
         } else if (tls_flag != 0) != uses_tls {
             let side = if uses_tls { "this process" } else { "the peer" };
             fail(format!(

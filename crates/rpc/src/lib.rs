@@ -36,7 +36,6 @@ mod role;
 mod schedule;
 mod server;
 mod transport;
-mod version;
 
 pub use crate::client::{Client, PendingCall};
 pub use crate::credentials::{Credentials, CredentialsError, write_credentials_directory};
@@ -50,4 +49,3 @@ pub use crate::role::Role;
 pub use crate::schedule::Schedule;
 pub use crate::server::{Caller, Listener, Router, Server};
 pub use crate::transport::Transport;
-pub use crate::version::{PeerVersions, RELEASE_VERSION};

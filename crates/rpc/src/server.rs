@@ -17,7 +17,6 @@ use crate::frame::{Body, Header, KIND_KEEPALIVE, KIND_RESPONSE, KIND_STATUS, rea
 use crate::handshake::{HANDSHAKE_TIMEOUT, Identity};
 use crate::method::Descriptor;
 use crate::outbox::Outbox;
-use crate::version::{GET_VERSION, RELEASE_VERSION, UNKNOWN_METHOD_PREFIX};
 use crate::{Acceptor, MAX_MESSAGE_BYTES, Message, Method, Role, Schedule, Status, Stream};
 
 /// A server sends a frame this often, so that a client can tell a slow handler from a dead peer.
@@ -48,26 +47,15 @@ type ResponseFuture = BoxFuture<'static, Result<Body, Status>>;
 type Handler = Box<dyn Fn(Bytes, Caller) -> Result<ResponseFuture, Status> + Send + Sync>;
 
 /// The methods of all services on one listener.
+#[derive(Default)]
 pub struct Router {
     routes: HashMap<u32, (Descriptor, Handler)>,
 }
 
-impl Default for Router {
-    fn default() -> Self {
-        Self::new()
-    }
-}
-
 impl Router {
-    /// Creates a router that only states its release.
+    /// Creates a router without methods.
     pub fn new() -> Self {
-        let mut router = Self::without_methods();
-        router.add(GET_VERSION, |(), _| std::future::ready(Ok(RELEASE_VERSION)));
-        router
-    }
-
-    pub(crate) fn without_methods() -> Self {
-        Self { routes: HashMap::new() }
+        Self::default()
     }
 
     /// Serves `method` with `handler`.
@@ -125,7 +113,9 @@ impl Router {
 
     fn dispatch(&self, id: u32, bytes: Bytes, caller: Caller) -> Result<ResponseFuture, Status> {
         let (descriptor, handler) = self.routes.get(&id).ok_or_else(|| {
-            Status::Rejected(format!("{UNKNOWN_METHOD_PREFIX} {id:#010x}; upgrade the server"))
+            Status::Rejected(format!(
+                "unknown method ID {id:#010x}; all nodes must run the same release"
+            ))
         })?;
         if !descriptor.allows(caller.role) {
             let message = format!("the role {} may not call {}", caller.role, descriptor.name);

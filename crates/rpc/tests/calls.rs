@@ -158,6 +158,25 @@ async fn certificate_must_prove_the_claimed_role_in_this_cluster() {
     assert!(message.contains("invalid peer certificate"), "{message}");
 }
 
+#[tokio::test]
+async fn an_authority_is_replaced_one_node_at_a_time() {
+    let directories = [create_credentials(), create_credentials()];
+    let [old_path, new_path] = directories.each_ref().map(|directory| directory.path());
+    let [old_authority, new_authority] =
+        [old_path, new_path].map(|path| std::fs::read_to_string(path.join("ca.pem")).unwrap());
+    for path in [old_path, new_path] {
+        std::fs::write(path.join("ca.pem"), format!("{old_authority}{new_authority}")).unwrap();
+    }
+    for (server_path, client_path) in [(old_path, new_path), (new_path, old_path)] {
+        let server = start_server(Some(server_path), build_counting_router(Ok).0).await;
+        let client = create_client(Role::Agent, Some(client_path), &server);
+        client.call(COUNT, &(), TIMEOUT).await.unwrap();
+    }
+    std::fs::write(new_path.join("ca.pem"), new_authority).unwrap();
+    let server = start_server(Some(new_path), build_counting_router(Ok).0).await;
+    get_call_error(&create_client(Role::Agent, Some(old_path), &server)).await;
+}
+
 #[test]
 fn credentials_are_private_never_overwritten_and_tolerate_editors() {
     let directory = create_credentials();
@@ -175,6 +194,21 @@ fn credentials_are_private_never_overwritten_and_tolerate_editors() {
         get_error(Role::Admin).contains("admin.pem: the certificate is not for the role admin")
     );
     assert!(get_error(Role::Agent).contains("agent.pem"));
+}
+
+#[tokio::test]
+async fn a_server_of_an_earlier_release_is_refused() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            _ = stream.write_all(&[&b"STRP\x01\0"[..], &[Role::Log as u8, 0]].concat()).await;
+            _ = stream.read_to_end(&mut Vec::new()).await;
+        }
+    });
+    let client = Transport::new(Role::Admin, None).unwrap().get_client(Role::Log, &address);
+    let error = get_call_error(&client).await;
+    assert!(error.contains("another release (protocol version 1,"), "{error}");
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! Decides which files a sandboxed process sees.
 
 use std::fmt::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -178,11 +179,18 @@ fn check_mount(mount: &Mount, hidden_paths: &[PathBuf]) -> Result<()> {
     )))
 }
 
-/// Resolves symbolic links as far as each path exists, and sorts the paths.
+/// Resolves symbolic links as far as each path exists, and sorts the paths. Refuses a file with a second
+/// hard link, which a mount could have.
 fn resolve_hidden_paths(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
     let mut resolved_paths = Vec::new();
     for path in paths {
         let path = make_absolute(path)?;
+        if path.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.nlink() > 1) {
+            return Err(SandboxError::InvalidSpec(format!(
+                "{} must stay hidden from sandboxes, but it has another hard link: replace that with a copy",
+                path.display()
+            )));
+        }
         resolved_paths.extend(path.ancestors().find_map(|ancestor| {
             let remainder = path.strip_prefix(ancestor).ok()?;
             Some(normalize_path(&ancestor.canonicalize().ok()?.join(remainder)))

@@ -9,10 +9,11 @@ use serde::{Deserialize, Serialize};
 use shadowtee_config::ResourceLimits;
 
 use crate::cgroup::Cgroup;
+use crate::clock::{DeadlinePage, TreeTimers};
 use crate::error::{Result, SandboxError, SetupContext};
 use crate::filesystem::Filesystem;
 use crate::helpers::Helper;
-use crate::idle::ProcessTree;
+use crate::idle::{ProcessTable, ProcessTree};
 use crate::image::Image;
 use crate::namespace::Namespace;
 use crate::spawner::{run_blocking, spawn_helper};
@@ -33,6 +34,7 @@ pub(crate) struct LaunchRequest {
     pub(crate) filesystem: Filesystem,
     pub(crate) limits: Option<ResourceLimits>,
     pub(crate) has_virtual_clock: bool,
+    pub(crate) has_virtual_timers: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,13 +60,17 @@ impl Launch {
         mounts: Vec<PathBuf>,
     ) -> Result<Self> {
         run_blocking(move || {
+            let has_virtual_timers =
+                helper == Helper::Interceptor && namespace.spec.has_virtual_timers;
             let request = LaunchRequest {
                 program: Program::Helper(helper),
                 environment: BTreeMap::new(),
                 working_directory: "/".into(),
                 filesystem: Filesystem::for_helper(&namespace.spec.hidden_paths, &mounts)?,
                 limits: None,
-                has_virtual_clock: helper == Helper::Probe && namespace.clock.is_some(),
+                has_virtual_clock: has_virtual_timers
+                    || helper == Helper::Probe && namespace.clock.is_some(),
+                has_virtual_timers,
             };
             Ok(Self { namespace, request: Arc::new(request), image: None })
         })
@@ -99,6 +105,7 @@ impl Launch {
             filesystem,
             limits: spec.limits,
             has_virtual_clock: namespace.clock.is_some(),
+            has_virtual_timers: spec.follows_virtual_timers && namespace.spec.has_virtual_timers,
         };
         Ok(Self { namespace, request: Arc::new(request), image: image.map(Arc::new) })
     }
@@ -122,21 +129,31 @@ impl Launch {
         let cgroup_files = cgroup.as_ref().map(Cgroup::open_files).transpose();
         let files = cgroup_files.describe("open a cgroup")?.into_iter().flatten().chain(stdin);
         let clock = self.namespace.clock.as_ref().filter(|_| self.request.has_virtual_clock);
+        let deadline_page = self.request.has_virtual_timers.then(DeadlinePage::create).transpose();
+        let (deadline_page, deadline_file) =
+            deadline_page.describe("create the page of the next deadline")?.unzip();
         let descriptors = (self.namespace.descriptors.iter())
             .chain(clock.map(|clock| &clock.descriptor))
             .cloned()
-            .chain(files.map(Arc::new));
+            .chain(deadline_file.into_iter().chain(files).map(Arc::new));
         let ((), descriptors) =
             control.call((self.request.clone(), cgroup.is_some()), descriptors.collect()).await?;
         let mut descriptors = descriptors.into_iter();
         let proc_directory = descriptors.next().ok_or("the launcher sent no /proc");
+        let proc_directory = Arc::new(proc_directory.describe("watch a process tree")?);
+        let timers = deadline_page.map(|page| TreeTimers::new(page, &proc_directory)).transpose();
+        let timers = timers.describe("open the tracer's directory in /proc")?;
+        let timers = clock.zip(timers).map(|(clock, timers)| clock.timers.add_item(timers));
         let tree =
-            ProcessTree::new(proc_directory.describe("watch a process tree")?, clock.is_some());
+            ProcessTree::for_namespace(proc_directory.clone(), clock.is_some(), timers.clone());
         Ok(Process {
             launcher,
             stdin: None,
             fuse_device: descriptors.next(),
-            _tree: self.namespace.idle_monitor.add_tree(tree),
+            table: ProcessTable::new(proc_directory),
+            _timers: timers,
+            is_awaited: tree.is_awaited.clone(),
+            idle_watch: Some(self.namespace.idle_monitor.watch_tree(tree)),
             _image: self.image.clone(),
             _cgroup: cgroup,
         })

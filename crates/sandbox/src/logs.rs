@@ -53,8 +53,12 @@ impl LogBuffer {
         lines.iter().skip(lines.len().saturating_sub(line_count)).cloned().collect()
     }
 
-    /// Reads `output` to its end.
-    pub(crate) async fn collect_output(&self, output: Option<impl AsyncRead + Unpin>) {
+    /// Reads `output` to its end, and passes each line to `inspect_line`.
+    pub(crate) async fn collect_output(
+        &self,
+        output: Option<impl AsyncRead + Unpin>,
+        inspect_line: impl Fn(&str),
+    ) {
         let Some(mut reader) = output.map(BufReader::new) else { return };
         let mut chunk = Vec::new();
         let mut is_continuation = false;
@@ -72,7 +76,9 @@ impl LogBuffer {
                 chunk.extend_from_slice(b" [truncated]");
             }
             if !is_continuation {
-                self.push_line(String::from_utf8_lossy(chunk.trim_ascii_end()).into());
+                let line = String::from_utf8_lossy(chunk.trim_ascii_end());
+                inspect_line(&line);
+                self.push_line(line.into());
             }
             is_continuation = is_truncated;
             chunk.clear();
@@ -90,7 +96,7 @@ mod tests {
         let prefix = format!("{}:", "x".repeat(MAX_LINE_BYTES as usize - 13));
         let output = format!("{prefix}4242 4242 4242 4242\r\nlast");
         let buffer = LogBuffer::default();
-        buffer.collect_output(Some(output.as_bytes())).await;
+        buffer.collect_output(Some(output.as_bytes()), |_| ()).await;
         assert_eq!(buffer.take_lines().lines, [format!("{prefix} [truncated]"), "last".into()]);
     }
 
@@ -98,7 +104,7 @@ mod tests {
     async fn keeps_the_newest_lines_and_counts_the_rest() {
         let output: String = (0..100_000).map(|index| format!("{index}\n")).collect();
         let buffer = LogBuffer::default();
-        buffer.collect_output(Some(output.as_bytes())).await;
+        buffer.collect_output(Some(output.as_bytes()), |_| ()).await;
         let LogLines { lines, dropped_count } = buffer.take_lines();
         assert!(lines.len() < MAX_BUFFER_BYTES / LINE_OVERHEAD_BYTES);
         assert_eq!(lines.len() as u64 + dropped_count, 100_000);

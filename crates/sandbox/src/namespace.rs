@@ -9,7 +9,7 @@ use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use shadowtee_interceptor::{CertificateAuthority, UndeclaredNames};
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::process::Child;
 
 use crate::SandboxSpec;
@@ -17,7 +17,7 @@ use crate::clock::VirtualClock;
 use crate::error::{Result, SandboxError, SetupContext};
 use crate::helpers::{Helper, HolderRequest};
 use crate::idle::IdleMonitor;
-use crate::network_plan::NetworkPlan;
+use crate::network_plan::{LISTEN_BACKLOG, NetworkPlan};
 use crate::refusals::{KernelRefusal, RefusalCounters};
 use crate::spawner::{ControlSocket, spawn_helper};
 
@@ -28,7 +28,7 @@ pub(crate) struct Namespace {
     /// The user namespace, then the network namespace.
     pub(crate) descriptors: Vec<Arc<OwnedFd>>,
     pub(crate) undeclared_names: Arc<Mutex<UndeclaredNames>>,
-    pub(crate) clock: Option<VirtualClock>,
+    pub(crate) clock: Option<Arc<VirtualClock>>,
     pub(crate) idle_monitor: Arc<IdleMonitor>,
     holder: ControlSocket,
     /// Unconnected sockets that the holder created, for IPv4 and for IPv6.
@@ -43,8 +43,14 @@ impl Namespace {
     pub(crate) async fn create(mut spec: SandboxSpec) -> Result<(Self, Child, Vec<OwnedFd>)> {
         let plan = NetworkPlan::new(&spec)?;
         spec.helper_program = make_absolute(&spec.helper_program)?;
-        let authority = CertificateAuthority::generate().describe("generate the sandbox's CA")?;
-        let clock = spec.clock_start.map(VirtualClock::create).transpose()?;
+        let authority = spec.authority.take().map_or_else(CertificateAuthority::generate, Ok);
+        let authority = authority.describe("generate the sandbox's CA")?;
+        if spec.has_virtual_timers && spec.clock_start.is_none() {
+            return Err(SandboxError::InvalidSpec("has_virtual_timers needs clock_start".into()));
+        }
+        let idle_monitor =
+            IdleMonitor::new(spec.has_virtual_timers).describe("prepare the idle check")?;
+        let clock = spec.clock_start.map(VirtualClock::create).transpose()?.map(Arc::new);
         let counted_ports: Vec<_> =
             spec.egress.services.values().map(|service| service.port).collect();
         let (holder_process, holder) = spawn_helper(&spec.helper_program, Helper::Holder).await?;
@@ -58,7 +64,7 @@ impl Namespace {
             descriptors: descriptors.into_iter().map(Arc::new).collect(),
             undeclared_names: Arc::default(),
             clock,
-            idle_monitor: Arc::default(),
+            idle_monitor: Arc::new(idle_monitor),
             holder,
             spare_sockets: Default::default(),
             reported_counters: Default::default(),
@@ -68,10 +74,10 @@ impl Namespace {
     }
 
     pub(crate) fn read_clock(&self) -> SystemTime {
-        self.clock.as_ref().map_or_else(SystemTime::now, VirtualClock::read_time)
+        self.clock.as_deref().map_or_else(SystemTime::now, VirtualClock::read_time)
     }
 
-    pub(crate) async fn connect(&self, address: SocketAddr) -> Result<TcpStream> {
+    async fn create_socket(&self, address: SocketAddr) -> Result<TcpSocket> {
         let is_ipv6 = address.is_ipv6();
         let spare_sockets = &self.spare_sockets[usize::from(is_ipv6)];
         let socket = loop {
@@ -82,8 +88,22 @@ impl Namespace {
             let ((), sockets) = self.holder.call(request, Vec::new()).await?;
             spare_sockets.lock().extend(sockets);
         };
-        let result = TcpSocket::from_std_stream(socket.into()).connect(address).await;
-        result.map_err(|source| SandboxError::Connect { address, source })
+        Ok(TcpSocket::from_std_stream(socket.into()))
+    }
+
+    pub(crate) async fn connect(&self, address: SocketAddr) -> Result<TcpStream> {
+        let result = self.create_socket(address).await?.connect(address).await;
+        let stream = result.map_err(|source| SandboxError::Connect { address, source })?;
+        self.idle_monitor.watch_connection(&stream).describe("watch a connection")?;
+        Ok(stream)
+    }
+
+    pub(crate) async fn listen(&self, address: SocketAddr) -> Result<TcpListener> {
+        let socket = self.create_socket(address).await?;
+        (socket.set_reuseaddr(true))
+            .and_then(|()| socket.bind(address))
+            .and_then(|()| socket.listen(LISTEN_BACKLOG.into()))
+            .describe(format_args!("listen on {address} in the sandbox"))
     }
 
     pub(crate) async fn take_kernel_refusals(&self) -> Result<Vec<KernelRefusal>> {

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
-use shadowtee_config::{Endpoint, KafkaConfig, Origin, ServiceConfig};
-use shadowtee_interceptor::{Destinations, KafkaCluster};
+use shadowtee_config::{Endpoint, KafkaConfig, Origin, ServiceConfig, SmtpConfig};
+use shadowtee_interceptor::{Destinations, KafkaCluster, SmtpServer};
 
 use crate::SandboxSpec;
 use crate::error::{Result, SandboxError};
@@ -14,6 +14,7 @@ use crate::error::{Result, SandboxError};
 pub(crate) const DNS_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 53);
 /// The port of the interceptor's transparent listeners. Clients cannot connect to it directly.
 pub(crate) const INTERCEPTOR_PORT: u16 = 1;
+pub(crate) const LISTEN_BACKLOG: u16 = 4096;
 const PROXY_VARIABLES: [&str; 3] = ["ALL_PROXY", "HTTP_PROXY", "HTTPS_PROXY"];
 
 /// Where TCP connections to an address go.
@@ -53,14 +54,18 @@ impl NetworkPlan {
         for (name, cluster) in &spec.egress.kafka_clusters {
             plan.add_kafka_cluster(name, cluster)?;
         }
+        for (name, server) in &spec.egress.smtp_servers {
+            plan.add_smtp_server(name, server)?;
+        }
         let origin_urls =
             spec.egress.origins.iter().chain(spec.egress.stubs.iter().map(|stub| &stub.url));
         for (origin, _) in origin_urls.filter_map(|url| Origin::split_url(url)) {
             plan.add_route("egress", &origin.endpoint, Target::Interceptor)?;
             plan.destinations.origins.insert(origin.endpoint);
         }
-        let proxy_variables = (spec.service.iter().flat_map(|service| &service.environment))
-            .filter(|(name, _)| PROXY_VARIABLES.contains(&name.to_ascii_uppercase().as_str()));
+        let proxy_variables =
+            (spec.service.iter().flat_map(ServiceConfig::iter_environments).flatten())
+                .filter(|(name, _)| PROXY_VARIABLES.contains(&name.to_ascii_uppercase().as_str()));
         let proxy_urls = spec.egress.proxies.iter().chain(proxy_variables.map(|(_, url)| url));
         for endpoint in proxy_urls.filter_map(|url| parse_proxy_url(url)) {
             plan.add_route("egress", &endpoint, Target::Interceptor)?;
@@ -82,11 +87,15 @@ impl NetworkPlan {
     }
 
     fn add_service(&mut self, key: &str, service: &ServiceConfig) -> Result<()> {
-        let listen_address = SocketAddr::from((Ipv4Addr::LOCALHOST, service.port));
-        let target = Target::Listener(listen_address);
-        self.add_route(key, &listen_address.into(), target)?;
-        for address in &service.addresses {
-            self.add_route(key, &parse_endpoint(key, address)?, target)?;
+        let names = service.processes.keys().map(|name| format!("process.{name} of {key}"));
+        for (key, process) in [key.into()].into_iter().chain(names).zip(service.list_processes()) {
+            let Some(port) = process.port else { continue };
+            let listen_address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+            let target = Target::Listener(listen_address);
+            self.add_route(&key, &listen_address.into(), target)?;
+            for address in &process.addresses {
+                self.add_route(&key, &parse_endpoint(&key, address)?, target)?;
+            }
         }
         Ok(())
     }
@@ -102,8 +111,24 @@ impl NetworkPlan {
             name: name.into(),
             advertised_endpoint: endpoints[0].clone(),
             endpoints: endpoints.into_iter().collect(),
+            topics: config.topics.clone(),
             partition_count: config.partition_count,
         });
+        Ok(())
+    }
+
+    fn add_smtp_server(&mut self, name: &str, config: &SmtpConfig) -> Result<()> {
+        let key = format!("egress.smtp.{name}");
+        for address in &config.addresses {
+            let endpoint = parse_endpoint(&key, address)?;
+            self.add_route(&key, &endpoint, Target::Interceptor)?;
+            let has_implicit_tls = config.implicit_tls_ports.contains(&endpoint.port);
+            self.destinations.smtp_servers.push(SmtpServer {
+                name: name.into(),
+                endpoint,
+                has_implicit_tls,
+            });
+        }
         Ok(())
     }
 

@@ -4,6 +4,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::process::ExitStatus;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::AsyncReadExt;
@@ -12,8 +13,9 @@ use tokio::process::{Child, ChildStderr, ChildStdout};
 
 use crate::SandboxError;
 use crate::cgroup::Cgroup;
+use crate::clock::TreeTimers;
 use crate::helpers::{FORWARDED_SIGNALS, KILL_REQUEST_SIGNAL};
-use crate::idle::SharedTree;
+use crate::idle::{IdleWatch, ProcessTable};
 use crate::image::Image;
 
 const MAX_HELPER_OUTPUT_BYTES: u64 = 8192;
@@ -27,7 +29,11 @@ pub struct Process {
     pub(crate) launcher: Child,
     pub(crate) stdin: Option<pipe::Sender>,
     pub(crate) fuse_device: Option<OwnedFd>,
-    pub(crate) _tree: SharedTree,
+    pub(crate) table: ProcessTable,
+    pub(crate) _timers: Option<Arc<TreeTimers>>,
+    pub(crate) idle_watch: Option<IdleWatch>,
+    /// Shared with the watched tree.
+    pub(crate) is_awaited: Arc<AtomicBool>,
     pub(crate) _image: Option<Arc<Image>>,
     pub(crate) _cgroup: Option<Cgroup>,
 }
@@ -54,6 +60,11 @@ impl Process {
         self.fuse_device.take()
     }
 
+    /// Returns a handle through which another sandbox can watch single processes of this tree.
+    pub fn get_process_table(&self) -> ProcessTable {
+        self.table.clone()
+    }
+
     /// Sends `HUP`, `INT`, `QUIT` or `TERM` to the command, or `KILL` to the whole tree. Does nothing
     /// after [`wait`](Self::wait) has returned.
     pub fn send_signal(&self, signal: Signal) -> io::Result<()> {
@@ -69,7 +80,10 @@ impl Process {
     /// Waits until the whole tree has ended. A command that signal N killed has status 128 + N.
     /// Cancel safe.
     pub async fn wait(&mut self) -> io::Result<ExitStatus> {
-        self.launcher.wait().await
+        self.is_awaited.store(true, Ordering::Relaxed);
+        let status = self.launcher.wait().await;
+        self.idle_watch = None;
+        status
     }
 
     /// Kills the whole tree and waits until it has ended.

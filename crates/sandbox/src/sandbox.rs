@@ -9,14 +9,16 @@ use std::time::{Duration, SystemTime};
 use futures::FutureExt;
 use rustix::net::RecvFlags;
 use shadowtee_interceptor::server::Settings;
-use shadowtee_interceptor::{EventBacklog, InterceptorEvents, ServerCertificate};
-use tokio::net::TcpStream;
+use shadowtee_interceptor::{InterceptorEvents, ServerCertificate};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Child;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::clock::VirtualClock;
 use crate::error::{Result, SandboxError, SetupContext};
 use crate::helpers::Helper;
+use crate::idle::{IdleWatch, ProcessTable, ProcessTree};
 use crate::launch::Launch;
 use crate::namespace::Namespace;
 use crate::self_check::run_self_check;
@@ -34,7 +36,7 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Sandbox {
     pub(crate) namespace: Arc<Namespace>,
     failure: watch::Receiver<Option<String>>,
-    event_backlog: EventBacklog,
+    _backlog_watch: Arc<IdleWatch>,
     /// When the interceptor last answered a heartbeat.
     heard_at: watch::Receiver<std::time::Instant>,
     _monitor: Arc<AbortOnDropHandle<()>>,
@@ -72,11 +74,15 @@ impl Sandbox {
             };
             failure_sender.send_replace(Some(cause));
         });
+        let (event_backlog, clock) = (events.get_backlog(), namespace.clock.clone());
+        let backlog_watch = namespace.idle_monitor.watch_backlog(move || {
+            clock.as_deref().is_some_and(VirtualClock::fire_due_timers) || !event_backlog.is_empty()
+        });
         let sandbox = Self {
             namespace,
             failure,
             heard_at,
-            event_backlog: events.get_backlog(),
+            _backlog_watch: Arc::new(backlog_watch),
             _monitor: Arc::new(AbortOnDropHandle::new(monitor)),
         };
         Ok((sandbox, events))
@@ -94,6 +100,12 @@ impl Sandbox {
     /// as a refusal.
     pub async fn connect(&self, address: SocketAddr) -> Result<TcpStream> {
         self.namespace.connect(address).await
+    }
+
+    /// Listens on `address` inside the sandbox. Accepted connections have `TCP_NODELAY` set. The idle
+    /// check knows about their data only through [`Self::watch_backlog`].
+    pub async fn listen(&self, address: SocketAddr) -> Result<TcpListener> {
+        self.namespace.listen(address).await
     }
 
     /// Returns where a server must listen to be reached at the [`SandboxSpec::store_addresses`] of `key`.
@@ -121,8 +133,8 @@ impl Sandbox {
         self.namespace.take_service_traffic().await
     }
 
-    /// Sets the wall clock of every process except the interceptor. It reads `time` now, runs at real
-    /// speed and stops at `ceiling`. It may step backward. Both are clamped to the years 1970 to 2255.
+    /// Sets the wall clock of every process. It reads `time` now, runs unless time is
+    /// frozen, and stops at `ceiling`. It may step backward. Both are clamped to the years 1970 to 2255.
     /// Has no effect without [`SandboxSpec::clock_start`].
     pub fn set_clock(&self, time: SystemTime, ceiling: Option<SystemTime>) {
         if let Some(clock) = &self.namespace.clock {
@@ -135,14 +147,73 @@ impl Sandbox {
         self.namespace.read_clock()
     }
 
+    fn get_timer_clock(&self) -> Option<&VirtualClock> {
+        self.namespace.clock.as_deref().filter(|_| self.namespace.spec.has_virtual_timers)
+    }
+
+    /// Stops the monotonic clocks at the next whole millisecond, and the wall clock with them. No later
+    /// timer fires. Like the next three methods, it has no effect without
+    /// [`SandboxSpec::has_virtual_timers`].
+    pub fn freeze_time(&self) {
+        if let Some(clock) = self.get_timer_clock() {
+            clock.freeze_time();
+        }
+    }
+
+    /// Lets the clocks run at real speed from where they are, and timers fire on their own.
+    pub fn resume_time(&self) {
+        if let Some(clock) = self.get_timer_clock() {
+            clock.resume_time();
+        }
+    }
+
+    /// Returns the virtual time until the earliest timer. It is exact, and not zero, while the sandbox
+    /// is frozen and idle. It makes no system call.
+    pub fn get_next_deadline(&self) -> Option<Duration> {
+        self.get_timer_clock()?.get_next_deadline()
+    }
+
+    /// Moves all clocks forward by `step`, and fires the timers that are then due, all at once. The
+    /// sandbox is not idle until their work is done.
+    pub async fn advance_time(&self, step: Duration) {
+        if let Some(clock) = self.get_timer_clock() {
+            clock.advance_time(step);
+        }
+    }
+
+    /// Adds the threads of the process `host_pid` to the idle check. An ended process is idle.
+    pub fn watch_process(&self, host_pid: u32) -> Result<IdleWatch> {
+        let proc_directory = std::fs::File::open("/proc").describe("open /proc")?;
+        let tree = ProcessTree::for_process(Arc::new(proc_directory.into()), host_pid);
+        Ok(self.namespace.idle_monitor.watch_tree(tree))
+    }
+
+    /// The same for the process of another sandbox's `table` to which `getpid` returns `inner_pid`.
+    pub fn watch_process_in(&self, table: &ProcessTable, inner_pid: u32) -> Result<IdleWatch> {
+        let tree = table.find_process(inner_pid);
+        let tree = tree.describe(format_args!("find the sandboxed process {inner_pid}"))?;
+        Ok(self.namespace.idle_monitor.watch_tree(tree))
+    }
+
+    /// Keeps the sandbox busy while `has_backlog` returns true. It must do so from when a sandboxed
+    /// process has sent work until the answer is in that process's socket. Each check calls it twice.
+    pub fn watch_backlog(
+        &self,
+        has_backlog: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> IdleWatch {
+        self.namespace.idle_monitor.watch_backlog(has_backlog)
+    }
+
     /// Waits until every thread of every process in the sandbox is asleep, the interceptor's included,
     /// and each [`InterceptorEvents`] event has been received and answered. Returns false after
     /// `timeout`; a zero timeout checks once. A thread that waits for a timer is asleep.
     ///
+    /// With virtual timers, the checks run on the caller's thread. Before it returns true, that thread's
+    /// other tasks have been woken for the I/O on each connection and on each service's output.
+    ///
     /// The events must be polled meanwhile, or have been dropped. Cancel safe.
     pub async fn wait_until_idle(&self, timeout: Duration) -> bool {
-        let (monitor, backlog) = (self.namespace.idle_monitor.clone(), self.event_backlog.clone());
-        monitor.wait_until_idle(timeout, move || !backlog.is_empty()).await
+        self.namespace.idle_monitor.wait_until_idle(timeout).await
     }
 
     /// Whether the interceptor has missed a heartbeat, so that calls may be waiting for it.

@@ -5,24 +5,22 @@ use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http_body_util::Empty;
-use hyper_util::rt::TokioIo;
+use futures::future::{join_all, select_all, try_join_all};
 use parking_lot::Mutex;
-use shadowtee_config::ServiceConfig;
+use shadowtee_config::{ProcessConfig, ServiceConfig};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::cpu_time::CpuMeter;
 use crate::error::{Result, SandboxError, SetupContext};
-use crate::launch::Launch;
 use crate::logs::{LogBuffer, LogLines};
 use crate::namespace::Namespace;
-use crate::{GeneratedFile, Process, ProcessSpec, Sandbox};
+use crate::program::{Program, RunningProgram};
+use crate::{GeneratedFile, ProcessSpec, Sandbox};
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(20);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The delay before a restart doubles while the service fails to become ready.
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(50);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
@@ -31,16 +29,17 @@ const ERROR_LINE_COUNT: usize = 20;
 /// The state of a [`Service`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ServiceStatus {
-    /// Whether the current process has passed its readiness probe and is still running.
+    /// Whether each current process has passed its readiness probe and is still running.
     pub is_ready: bool,
-    /// How often the process has ended since it first became ready, with any status. A
+    /// How often a process has ended since the service first became ready, with any status. A
     /// [`restart`](Service::restart) does not count.
     pub crash_count: u64,
     /// The status of the last crash.
     pub last_exit: Option<ExitStatus>,
 }
 
-/// A supervised server. It is killed when this handle is dropped.
+/// A supervised server with its declared processes. When one ends, all start again. They are killed when
+/// this handle is dropped.
 pub struct Service {
     namespace: Arc<Namespace>,
     address: SocketAddr,
@@ -56,6 +55,7 @@ struct SharedState {
     status: watch::Sender<ServiceStatus>,
     /// Cancelled to kill the current instance. `is_ready` is only set under its lock.
     restart_token: Mutex<CancellationToken>,
+    cpu_meter: Mutex<CpuMeter>,
 }
 
 impl Service {
@@ -79,15 +79,17 @@ impl Service {
         files: Vec<GeneratedFile>,
     ) -> Result<Self> {
         let supervisor = Supervisor::migrate(namespace.clone(), config, files).await?;
-        let (address, logs) = (supervisor.address, supervisor.logs.clone());
-        let mut instance = supervisor.spawn_instance(&supervisor.launch).await?;
+        let (address, logs) =
+            (SocketAddr::from((Ipv4Addr::LOCALHOST, config.port)), supervisor.logs.clone());
+        let mut instance = supervisor.spawn_instance().await?;
         supervisor.wait_until_ready(&mut instance).await?;
         let state = Arc::new(SharedState {
             status: watch::Sender::new(ServiceStatus { is_ready: true, ..Default::default() }),
             restart_token: Mutex::default(),
+            cpu_meter: instance.create_cpu_meter().into(),
         });
         let (image_digest, stop_token) =
-            (supervisor.launch.get_image_digest(), CancellationToken::new());
+            (supervisor.programs[0].launch.get_image_digest(), CancellationToken::new());
         let task = tokio::spawn(supervisor.supervise(instance, state.clone(), stop_token.clone()));
         Ok(Self {
             namespace,
@@ -126,6 +128,16 @@ impl Service {
         self.namespace.connect(self.address).await
     }
 
+    /// Starts the interval that [`measure_cpu_time`](Self::measure_cpu_time) covers.
+    pub fn start_cpu_measurement(&self) {
+        self.state.cpu_meter.lock().start();
+    }
+
+    /// Returns the CPU time of the service's long-lived processes, or `None` if it is unknown.
+    pub fn measure_cpu_time(&self) -> Option<Duration> {
+        self.state.cpu_meter.lock().measure()
+    }
+
     /// Returns the output since the last call, at most 256 KiB.
     pub fn take_log_lines(&self) -> LogLines {
         self.logs.take_lines()
@@ -148,26 +160,30 @@ impl Service {
 
 struct Supervisor {
     namespace: Arc<Namespace>,
-    launch: Launch,
-    address: SocketAddr,
-    readiness_path: Option<String>,
+    /// The service's `command`, then its declared processes.
+    programs: Vec<Program>,
     startup_timeout: Duration,
     logs: LogBuffer,
 }
 
-/// One run of a command.
-struct Instance {
-    process: Process,
-    log_task: AbortOnDropHandle<()>,
-}
+/// One run of each program, in their order.
+struct Instance(Vec<RunningProgram>);
 
 impl Instance {
-    /// Kills the process if it still runs, and waits for the end of its output.
+    fn create_cpu_meter(&self) -> CpuMeter {
+        CpuMeter::new(self.0.iter().filter_map(|program| program.process.launcher.id()).collect())
+    }
+
+    /// Waits for the first process that ends, and returns its index and status.
+    async fn wait_for_exit(&mut self) -> (usize, std::io::Result<ExitStatus>) {
+        let exits = self.0.iter_mut().map(|program| Box::pin(program.process.wait()));
+        let (status, index, _) = select_all(exits).await;
+        (index, status)
+    }
+
+    /// Kills the processes that still run, and waits for the end of their output.
     async fn finish(&mut self) {
-        let _ = self.process.kill().await;
-        if !self.log_task.is_finished() {
-            let _ = (&mut self.log_task).await;
-        }
+        join_all(self.0.iter_mut().map(RunningProgram::finish)).await;
     }
 }
 
@@ -178,31 +194,24 @@ impl Supervisor {
         config: &ServiceConfig,
         files: Vec<GeneratedFile>,
     ) -> Result<Self> {
-        let spec = ProcessSpec { files, ..config.into() };
+        let (spec, processes) = (ProcessSpec { files, ..config.into() }, config.list_processes());
+        let migration =
+            ProcessConfig { command: config.migration_command.clone(), ..processes[0].clone() };
+        let prepare = |process| Program::prepare(namespace.clone(), spec.clone(), process);
         let supervisor = Self {
-            launch: Launch::prepare(namespace.clone(), spec.clone()).await?,
-            namespace,
-            address: SocketAddr::from((Ipv4Addr::LOCALHOST, config.port)),
-            readiness_path: config.readiness_path.clone(),
+            programs: try_join_all(processes.into_iter().map(prepare)).await?,
+            namespace: namespace.clone(),
             startup_timeout: config.startup_timeout,
             logs: LogBuffer::default(),
         };
-        if !config.migration_command.is_empty() {
-            supervisor
-                .run_migration(ProcessSpec { command: config.migration_command.clone(), ..spec })
-                .await?;
+        if !migration.command.is_empty() {
+            supervisor.run_migration(&prepare(migration).await?).await?;
         }
         Ok(supervisor)
     }
 
-    async fn spawn_instance(&self, launch: &Launch) -> Result<Instance> {
-        let mut process = launch.spawn(None).await?;
-        let (logs, stdout, stderr) =
-            (self.logs.clone(), process.take_stdout(), process.take_stderr());
-        let log_task = tokio::spawn(async move {
-            tokio::join!(logs.collect_output(stdout), logs.collect_output(stderr));
-        });
-        Ok(Instance { process, log_task: AbortOnDropHandle::new(log_task) })
+    async fn spawn_instance(&self) -> Result<Instance> {
+        try_join_all(self.programs.iter().map(|it| it.spawn(&self.logs))).await.map(Instance)
     }
 
     async fn fail_startup(&self, instance: &mut Instance, message: String) -> Result<()> {
@@ -213,11 +222,10 @@ impl Supervisor {
         })
     }
 
-    async fn run_migration(&self, spec: ProcessSpec) -> Result<()> {
-        let launch = Launch::prepare(self.namespace.clone(), spec).await?;
-        let mut instance = self.spawn_instance(&launch).await?;
-        let problem = match timeout(self.startup_timeout, instance.process.wait()).await {
-            Ok(status) => match status.describe("wait for the migration")? {
+    async fn run_migration(&self, program: &Program) -> Result<()> {
+        let mut instance = Instance(vec![program.spawn(&self.logs).await?]);
+        let problem = match timeout(self.startup_timeout, instance.wait_for_exit()).await {
+            Ok((_, status)) => match status.describe("wait for the migration")? {
                 status if status.success() => {
                     instance.finish().await;
                     return Ok(());
@@ -226,45 +234,34 @@ impl Supervisor {
             },
             Err(_) => format!("did not finish within startup_timeout ({:?})", self.startup_timeout),
         };
-        self.fail_startup(
-            &mut instance,
-            format!("the migration `{}` {problem}", launch.format_command()),
-        )
-        .await
+        let message = format!("the migration `{}` {problem}", program.launch.format_command());
+        self.fail_startup(&mut instance, message).await
     }
 
     async fn wait_until_ready(&self, instance: &mut Instance) -> Result<()> {
-        let deadline = Instant::now() + self.startup_timeout;
-        let problem = tokio::select! {
-            result = self.probe_until_ready() => return result,
-            status = instance.process.wait() => {
-                format!("ended before it was ready ({})", status.describe("wait for the service")?)
+        let mut probes = Vec::from_iter(instance.0.iter().map(|it| it.probe.clone()));
+        let mut pending_index = 0;
+        let probe_all = async {
+            for (index, probe) in probes.iter_mut().enumerate() {
+                pending_index = index;
+                probe.wait_until_ready(&self.namespace).await?;
             }
-            () = tokio::time::sleep_until(deadline) => {
-                let (address, timeout) = (self.address, self.startup_timeout);
-                let path = self.readiness_path.as_deref().unwrap_or_default();
-                format!("was not ready at {address}{path} within startup_timeout ({timeout:?})")
-            }
+            Ok(())
         };
-        self.fail_startup(instance, format!("`{}` {problem}", self.launch.format_command())).await
-    }
-
-    async fn probe_until_ready(&self) -> Result<()> {
-        loop {
-            match (self.namespace.connect(self.address).await, &self.readiness_path) {
-                (Ok(_), None) => return Ok(()),
-                (Ok(stream), Some(path)) => {
-                    let status =
-                        timeout(PROBE_TIMEOUT, request_status(stream, self.address, path)).await;
-                    if status.ok().flatten().is_some_and(|status| status.is_success()) {
-                        return Ok(());
-                    }
-                }
-                (Err(SandboxError::Connect { .. }), _) => {}
-                (Err(error), _) => return Err(error),
+        let exit = tokio::select! {
+            result = probe_all => return result,
+            exit = instance.wait_for_exit() => Some(exit),
+            () = sleep(self.startup_timeout) => None,
+        };
+        let (index, problem) = match exit {
+            Some((index, status)) => {
+                let status = status.describe("wait for the service")?;
+                (index, format!("ended before it was ready ({status})"))
             }
-            sleep(PROBE_INTERVAL).await;
-        }
+            None => (pending_index, probes[pending_index].describe_timeout(self.startup_timeout)),
+        };
+        let command = self.programs[index].launch.format_command();
+        self.fail_startup(instance, format!("`{command}` {problem}")).await
     }
 
     async fn supervise(
@@ -281,9 +278,9 @@ impl Supervisor {
         let mut restart_delay = MIN_RESTART_DELAY;
         let mut restart_token = state.restart_token.lock().clone();
         loop {
-            let exit = restart_token.run_until_cancelled(instance.process.wait()).await;
+            let exit = restart_token.run_until_cancelled(instance.wait_for_exit()).await;
             let mut has_failed = exit.is_some();
-            if let Some(exit) = exit {
+            if let Some((_, exit)) = exit {
                 state.status.send_modify(|status| {
                     let crash_count = status.crash_count + 1;
                     *status = ServiceStatus { is_ready: false, crash_count, last_exit: exit.ok() };
@@ -297,7 +294,7 @@ impl Supervisor {
                 }
                 restart_token = CancellationToken::new();
                 *state.restart_token.lock() = restart_token.clone();
-                match self.spawn_instance(&self.launch).await {
+                match self.spawn_instance().await {
                     Ok(instance) => break instance,
                     Err(error) => tracing::warn!(%error, "cannot restart a sandboxed service"),
                 }
@@ -306,6 +303,7 @@ impl Supervisor {
             match restart_token.run_until_cancelled(self.wait_until_ready(instance)).await {
                 Some(Ok(())) => {
                     restart_delay = MIN_RESTART_DELAY;
+                    *state.cpu_meter.lock() = instance.create_cpu_meter();
                     let restart_token = state.restart_token.lock();
                     state
                         .status
@@ -316,16 +314,4 @@ impl Supervisor {
             }
         }
     }
-}
-
-async fn request_status(
-    stream: TcpStream,
-    address: SocketAddr,
-    path: &str,
-) -> Option<http::StatusCode> {
-    let (mut sender, connection) =
-        hyper::client::conn::http1::handshake(TokioIo::new(stream)).await.ok()?;
-    let _connection_task = AbortOnDropHandle::new(tokio::spawn(connection));
-    let request = http::Request::get(path).header(http::header::HOST, address.to_string());
-    Some(sender.send_request(request.body(Empty::<bytes::Bytes>::new()).ok()?).await.ok()?.status())
 }

@@ -6,6 +6,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use shadowtee_config::{Config, DatabaseConfig, EgressConfig, ResourceLimits, ServiceConfig};
+use shadowtee_interceptor::CertificateAuthority;
 
 /// Describes a sandbox. The default has no reachable destination.
 #[derive(Clone, Debug)]
@@ -28,6 +29,15 @@ pub struct SandboxSpec {
     /// The time at which the sandbox's virtual wall clock starts. Without it, processes see the real
     /// clock and are not traced.
     pub clock_start: Option<SystemTime>,
+    /// Whether the monotonic clocks and the timers of each [`Service`](crate::Service) and of the
+    /// interceptor are virtual too. It needs `clock_start`. They run at real speed until
+    /// [`Sandbox::freeze_time`](crate::Sandbox::freeze_time).
+    ///
+    /// Waiting then costs no real time, but each timed wait stops its thread twice, so turn it on only
+    /// to step through time. See `journal/virtual-timers.md`.
+    pub has_virtual_timers: bool,
+    /// The authority that the sandbox's processes trust. Default: a new one.
+    pub authority: Option<CertificateAuthority>,
 }
 
 impl Default for SandboxSpec {
@@ -40,6 +50,8 @@ impl Default for SandboxSpec {
             hidden_paths: Vec::new(),
             image_directory: None,
             clock_start: None,
+            has_virtual_timers: false,
+            authority: None,
         }
     }
 }
@@ -99,6 +111,8 @@ pub struct ProcessSpec {
     pub limits: Option<ResourceLimits>,
     /// If false, standard input is empty.
     pub pipes_stdin: bool,
+    /// Whether [`SandboxSpec::has_virtual_timers`] applies to it. Otherwise only its wall clock is virtual.
+    pub follows_virtual_timers: bool,
 }
 
 impl From<&ServiceConfig> for ProcessSpec {
@@ -110,6 +124,7 @@ impl From<&ServiceConfig> for ProcessSpec {
             working_directory: config.working_directory.clone(),
             mounts: config.mounts.clone(),
             limits: Some(config.limits),
+            follows_virtual_timers: true,
             ..Self::default()
         }
     }

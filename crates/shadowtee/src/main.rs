@@ -8,6 +8,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use shadowtee_logging::print_diagnostic;
+use shadowtee_sandbox::helpers::Helper;
 
 /// The exit status of a command that could not do its job. Status 1 is a negative result, such as
 /// a difference or a failed check.
@@ -31,7 +32,12 @@ enum LogFormat {
 }
 
 fn main() -> ExitCode {
-    let cli = Cli::parse();
+    let cli = match Helper::from_process_arguments() {
+        Some(helper) => {
+            Cli { command: commands::Command::for_helper(helper), log_format: LogFormat::Text }
+        }
+        None => Cli::parse(),
+    };
     if cli.command.is_long_running() {
         shadowtee_logging::enable_background_writes();
     }

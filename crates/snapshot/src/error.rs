@@ -31,6 +31,12 @@ pub enum SnapshotError {
     /// The follower no longer has production's content, for this reason.
     #[error("the follower has diverged: {0}")]
     Diverged(String),
+    /// The follower's stream cannot continue with the schema that the follower has.
+    #[error("production's schema has changed: {0:?}")]
+    SchemaChanged(SchemaConflict),
+    /// The follower's source is on another timeline than its stream.
+    #[error("a standby of production has been promoted")]
+    Promoted,
     /// A read that locks production's tables was given up, for this reason.
     #[error("cannot read production without blocking it: {0}")]
     Lock(String),
@@ -39,6 +45,14 @@ pub enum SnapshotError {
         "the standby ended the snapshot's session, as a lock conflict with DDL or VACUUM does: {0}"
     )]
     SessionEnded(String),
+    /// A snapshot of the source would lack commits that precede its timestamp.
+    #[error("the standby at {key} is stale: {cause}")]
+    StaleStandby {
+        /// The configuration key of the URL.
+        key: String,
+        /// What shows that.
+        cause: String,
+    },
     /// The cluster's clock is unavailable.
     #[error("cannot read the cluster time: {0}")]
     Clock(String),
@@ -51,6 +65,15 @@ pub enum SnapshotError {
     /// A statement, a program or the store failed.
     #[error(transparent)]
     Database(#[from] DatabaseError),
+}
+
+/// How a change in the stream differs from the follower's schema.
+#[derive(Debug)]
+pub enum SchemaConflict {
+    /// It is of an unknown relation, with this unquoted schema and name.
+    Relation((String, String)),
+    /// The follower diverges for this reason, unless it can repeat a change of the schema.
+    Mismatch(String),
 }
 
 pub(crate) type Result<T, E = SnapshotError> = std::result::Result<T, E>;

@@ -8,6 +8,7 @@ mod build;
 mod error;
 mod follower;
 mod generator;
+mod kafka;
 mod loss;
 mod masking;
 mod progress;
@@ -15,14 +16,17 @@ mod redis;
 mod schedule;
 mod schema;
 mod source;
+mod standby;
 
-pub use crate::build::{ClusterClock, FingerprintReader, SnapshotBuilder};
-pub use crate::error::SnapshotError;
+pub use crate::build::{ClusterClock, FingerprintReader, SnapshotBuilder, list_source_servers};
+pub use crate::error::{SchemaConflict, SnapshotError};
 pub use shadowtee_database::quote_identifier;
 
-pub use crate::follower::preconditions::list_follow_problems;
+pub use crate::follower::preconditions::{list_follow_problems, list_server_problems};
 pub use crate::follower::slot::{drop_slot, has_slot};
+pub use crate::follower::slot_records::drop_former_slots;
 pub use crate::generator::Generator;
+pub use crate::kafka::read_kafka_topics;
 pub use crate::loss::LossDetector;
 pub use crate::progress::{Phase, Progress, ProgressReport};
 pub use crate::redis::RedisSource;
@@ -32,4 +36,5 @@ pub use crate::schema::{
     UnenforcedConstraint, ValueType, list_unenforced_constraints, read_schema,
 };
 pub use crate::source::Source;
+pub use crate::standby::Standby;
 pub use masking::mask_column_values;

@@ -24,9 +24,12 @@ pub enum CutReason {
     /// An overlay on the newest generation has exceeded its quota.
     #[error("an overlay has exceeded database.overlay_quota")]
     Quota,
-    /// Production's schema has changed, or the replication slot is lost.
+    /// The follower could not repeat a change of production's schema, or the replication slot is lost.
     #[error("the follower has diverged")]
     Divergence,
+    /// The follower has repeated a change of production's schema.
+    #[error("production's schema has changed")]
+    Schema,
 }
 
 /// What the decision depends on.
@@ -41,6 +44,10 @@ pub struct ScheduleInput<'a> {
     pub partitions: Vec<&'a PartitionStatus>,
     /// [`Generator::has_diverged`](crate::Generator::has_diverged).
     pub has_diverged: bool,
+    /// [`Generator::has_new_schema`](crate::Generator::has_new_schema).
+    pub has_new_schema: bool,
+    /// The time since the last cut that a divergence caused, if this process has made one.
+    pub last_reload_age: Option<Duration>,
     /// Whether a generation is needed regardless of `min_interval`.
     pub is_requested: bool,
     /// A generation that this node cannot serve.
@@ -56,12 +63,15 @@ pub fn find_cut_reason(config: &SnapshotConfig, input: &ScheduleInput<'_>) -> Op
     let is_over_quota = |partition: &&PartitionStatus| {
         partition.is_over_quota && partition.generations.contains(&newest.id)
     };
+    let may_reload = input.last_reload_age.is_none_or(|age| age >= config.min_interval);
     match input.now.duration_since(newest.timestamp) {
         _ if input.lost_generation == Some(newest.id) => Some(CutReason::Loss),
         _ if input.is_requested => Some(CutReason::Request),
         age if age >= config.interval => Some(CutReason::Interval),
+        // Every request loses its state until then, so only a repeated reload waits.
+        _ if input.has_diverged && may_reload => Some(CutReason::Divergence),
         age if age < config.min_interval => None,
-        _ if input.has_diverged => Some(CutReason::Divergence),
+        _ if input.has_new_schema => Some(CutReason::Schema),
         _ => input.partitions.iter().any(is_over_quota).then_some(CutReason::Quota),
     }
 }
@@ -105,7 +115,7 @@ mod tests {
     #[test]
     fn cuts_on_schedule_and_early_only_after_the_minimum_interval() {
         let (config, generations) = (SnapshotConfig::default(), create_generations());
-        let find = |minute, fingerprint, over_quota_generation: u64, has_diverged| {
+        let find = |minute, fingerprint, over_quota_generation: u64, reload: Option<_>| {
             let partition = serde_json::from_value(json!({
                 "assignment": { "run": 1, "slots": shadowtee_capture::SlotRange::ALL, "epoch": 1 },
                 "phase": "replaying", "generations": [over_quota_generation], "is_over_quota": true,
@@ -116,18 +126,21 @@ mod tests {
                 fingerprint,
                 generations: &generations,
                 partitions: vec![&partition],
-                has_diverged,
+                has_diverged: reload.is_some(),
+                has_new_schema: false,
+                last_reload_age: reload.flatten().map(Duration::from_mins),
                 is_requested: false,
                 lost_generation: Some(GenerationId(2)),
             };
             find_cut_reason(&config, &input)
         };
-        assert_eq!(find(201, Fingerprint::default(), 2, false), Some(CutReason::Missing));
-        assert_eq!(find(209, FINGERPRINT, 3, true), None);
-        assert_eq!(find(210, FINGERPRINT, 3, false), Some(CutReason::Quota));
-        assert_eq!(find(210, FINGERPRINT, 2, true), Some(CutReason::Divergence));
-        assert_eq!(find(200 + 1439, FINGERPRINT, 2, false), None);
-        assert_eq!(find(200 + 1440, FINGERPRINT, 2, false), Some(CutReason::Interval));
+        assert_eq!(find(201, Fingerprint::default(), 2, None), Some(CutReason::Missing));
+        assert_eq!(find(201, FINGERPRINT, 2, Some(None)), Some(CutReason::Divergence));
+        assert_eq!(find(209, FINGERPRINT, 3, Some(Some(9))), None);
+        assert_eq!(find(210, FINGERPRINT, 3, None), Some(CutReason::Quota));
+        assert_eq!(find(210, FINGERPRINT, 2, Some(Some(10))), Some(CutReason::Divergence));
+        assert_eq!(find(200 + 1439, FINGERPRINT, 2, None), None);
+        assert_eq!(find(200 + 1440, FINGERPRINT, 2, None), Some(CutReason::Interval));
     }
 
     #[test]

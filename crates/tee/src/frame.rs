@@ -8,6 +8,11 @@ use shadowtee_capture::{CaptureId, Failure, Scheme, Slot};
 pub(crate) const PREFIX_BYTES: usize = 8;
 pub(crate) const MAX_NAME_BYTES: usize = u16::MAX as usize;
 pub(crate) const MAX_SUMMARY_BYTES: usize = 96;
+/// Names a response header frame that follows a pause in the body, and has its nanoseconds as a little-endian
+/// `u64`. An agent skips the pseudo-headers that it does not know.
+pub(crate) const PAUSE_FIELD: &str = ":pause";
+/// A shorter pause, or a faster body, is not recorded.
+pub(crate) const MIN_PAUSE: std::time::Duration = std::time::Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum FrameKind {

@@ -29,8 +29,8 @@ pub use dropped::DroppedRequest;
 pub use frame::is_hop_by_hop;
 pub use memory::{AGENT_REGION_BYTES, AgentRegion};
 pub use producer::{
-    CopyOutcome, Direction, ExchangeCopy, RequestHead, Tee, TeeOptions, get_kill_switch_path,
-    must_keep_baggage,
+    CopyOutcome, Direction, ExchangeCopy, RequestHead, Tee, TeeOptions, find_previous_session,
+    get_kill_switch_path, must_keep_baggage,
 };
 pub use shed::ShedController;
 pub use swap::{SWAP_REMEDY, can_swap};

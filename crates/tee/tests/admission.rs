@@ -169,8 +169,32 @@ fn calls_share_the_fate_of_their_request_unless_they_are_context_free() {
 }
 
 #[test]
+fn the_first_source_that_a_request_has_identifies_its_session() {
+    let [user_cookie, visitor_cookie] =
+        ["user", "visitor"].map(|name| SessionKey::Cookie(name.into()));
+    let session_key = vec![SessionKey::Header("x-key".into()), user_cookie, visitor_cookie];
+    let config = CaptureConfig { session_key, ..build_config() };
+    let (tee, mut reader) = TestAgent::start().start_tee(&config, RING_BYTES);
+    for (headers, expected_key) in [
+        (&[("cookie", "visitor=1")][..], "1"),
+        (&[("cookie", "visitor=1; user=2")], "2"),
+        (&[("cookie", "user=2"), ("x-key", "3")], "3"),
+        (&[("x-key", "3"), ("set-cookie", "user=4")], "3"),
+        (&[("cookie", "user=2"), ("set-cookie", "visitor=5")], "2"),
+        (&[("set-cookie", "user=6"), ("set-cookie", "visitor=7")], "6"),
+    ] {
+        copy_exchange(&tee, Inbound, "/", headers, b"");
+        let origin = drain_captures(&mut reader)[0].origin;
+        let expected = SessionHash::from_key(expected_key.as_bytes());
+        let is_expected =
+            matches!(origin, RawOrigin::Inbound { session, .. } if session == expected);
+        assert!(is_expected, "{headers:?}");
+    }
+}
+
+#[test]
 fn a_request_that_creates_the_cookie_is_sampled_with_its_session() {
-    let session_key = Some(SessionKey::Cookie("sid".into()));
+    let session_key = vec![SessionKey::Cookie("sid".into())];
     let config = CaptureConfig { session_key, sample_ratio: 0.5, ..build_config() };
     let (tee, mut reader) = TestAgent::start().start_tee(&config, RING_BYTES);
     for index in 0..200 {
@@ -194,7 +218,7 @@ fn a_request_that_creates_the_cookie_is_sampled_with_its_session() {
 #[test]
 fn a_sole_gateway_samples_and_copies_a_session_whole_across_rotations_of_its_cookie() {
     let config = CaptureConfig {
-        session_key: Some(SessionKey::Cookie("sid".into())),
+        session_key: vec![SessionKey::Cookie("sid".into())],
         sample_ratio: 0.5,
         exclude_routes: vec!["/excluded".into()],
         ..build_config()
@@ -251,12 +275,12 @@ fn a_drop_names_its_session_until_the_queue_is_full() {
 }
 
 fn build_cookie_config(sample_ratio: f64) -> CaptureConfig {
-    let session_key = Some(SessionKey::Cookie("sid".into()));
+    let session_key = vec![SessionKey::Cookie("sid".into())];
     CaptureConfig { session_key, sample_ratio, ..build_config() }
 }
 
 #[test]
-fn a_session_has_a_gap_if_it_lacks_the_request_that_set_its_cookie_or_earlier_ones() {
+fn a_session_has_a_gap_if_it_lacks_the_request_that_set_its_cookie() {
     let config =
         CaptureConfig { max_body_bytes: "4 B".parse().unwrap(), ..build_cookie_config(1.0) };
     let (tee, mut reader) = TestAgent::start().start_tee(&config, RING_BYTES);
@@ -274,7 +298,8 @@ fn a_session_has_a_gap_if_it_lacks_the_request_that_set_its_cookie_or_earlier_on
     };
     assert_gaps(&mut reader, ["", "guest"], b"", &[]);
     assert_gaps(&mut reader, ["guest", "guest"], b"", &[]);
-    assert_gaps(&mut reader, ["guest", "member"], b"", &["member"]);
+    // The capture links the two sessions.
+    assert_gaps(&mut reader, ["guest", "member"], b"", &[]);
     assert_gaps(&mut reader, ["", "oversized"], b"oversized", &["oversized"]);
     reader.set_sole_gateway(true);
     // The continued session has no gap. The new cookie starts its own only in another tee.

@@ -223,6 +223,26 @@ fn a_slow_body_of_a_call_has_its_interval_although_the_stamp_moves() {
 }
 
 #[test]
+fn a_pause_in_the_body_of_a_call_has_its_position() {
+    const PAUSE: Duration = Duration::from_millis(110);
+    let (tee, mut reader) = TestAgent::start().start_tee(&build_config(), SMALL_RING_BYTES);
+    let mut copy = tee.start_copy(Outbound, build_head("/", to_fields(&[])));
+    copy.end_request();
+    copy.set_response_head(200, to_fields(&[]));
+    let started_at = std::time::Instant::now();
+    copy.push_response_body(b"a");
+    thread::sleep(PAUSE);
+    copy.push_response_body(b"bcd");
+    copy.end_response();
+    let (elapsed, capture) = (started_at.elapsed(), reader.read_next().unwrap());
+    let pause = capture.body_pause.unwrap();
+    assert!(pause.duration >= PAUSE, "{pause:?}");
+    // A descheduled thread can make another pause longer.
+    assert!(pause.position == 250 || pause.duration > elapsed || elapsed >= 2 * PAUSE, "{pause:?}");
+    assert_eq!(capture.exchange.outcome.response().unwrap().headers.iter().count(), 0);
+}
+
+#[test]
 fn concurrent_threads_lose_no_count_and_no_chunk() {
     const THREAD_COUNT: u8 = 8;
     const COPY_COUNT: usize = 20_000;

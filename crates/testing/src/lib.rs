@@ -49,6 +49,11 @@ pub fn assert_contains(text: &str, expected: &str) {
     assert!(text.contains(expected), "{expected:?} is not in:\n{text}");
 }
 
+/// Removes `selector` from each list in the text of `policy`.
+pub fn remove_selector(policy: &str, selector: &str) -> String {
+    policy.replace(&format!("\"{selector}\","), "").replace(&format!("\"{selector}\"]"), "]")
+}
+
 /// Runs `command`, and panics unless it exits with `expected_status`. Returns its standard output
 /// followed by its standard error.
 #[track_caller]

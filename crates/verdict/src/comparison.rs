@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::define_reasons;
 
-use crate::{Channel, Verdict};
+use crate::{Channel, RequestCost, Verdict};
 
 define_reasons! {
     /// One of the two versions that replay a request.
@@ -57,6 +57,8 @@ pub struct Comparison {
     pub unreproduced_sides: Vec<Side>,
     /// Whether a match rests on an `ignore` or `use_control` rule. Other verdicts disregard it.
     pub relies_on_rule: bool,
+    /// What the request cost on each side.
+    pub cost: Option<RequestCost>,
 }
 
 impl From<Verdict> for Comparison {
@@ -74,6 +76,7 @@ impl From<Verdict> for Comparison {
             stage: Stage::Concurrent,
             unreproduced_sides: Vec::new(),
             relies_on_rule: false,
+            cost: None,
         }
     }
 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::*;
 
 const VERSION_MARKER: u64 = u64::MAX;
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 #[derive(Serialize)]
 struct Body<'a>(#[serde(serialize_with = "RunSummary::serialize")] &'a RunSummary);
@@ -61,7 +61,41 @@ impl<'de> Visitor<'de> for SummaryVisitor {
         }
         match read_element(&mut elements)? {
             VERSION => Ok(read_element::<OwnedBody, _>(&mut elements)?.0),
+            2 => Ok(read_element::<SummaryV2, _>(&mut elements)?.migrate()),
             version => Err(Error::custom(format_args!("unsupported summary version {version}"))),
+        }
+    }
+}
+
+/// Version 2 had no race checks, costs or verdict delays.
+#[derive(Deserialize)]
+struct SummaryV2 {
+    verdicts: VerdictCounts,
+    timeline: Timeline,
+    routes: BTreeMap<String, RouteSummary>,
+    groups: DifferenceGroups,
+    refusals: BTreeMap<Side, BTreeMap<String, RefusalSummary>>,
+    database_connections: BTreeMap<Side, BTreeMap<String, u64>>,
+    uncompared_effects: UncomparedEffects,
+    rule_usage: BTreeMap<String, u64>,
+    schema_changes: BTreeSet<String>,
+    image_digests: BTreeMap<Side, BTreeSet<String>>,
+}
+
+impl SummaryV2 {
+    fn migrate(self) -> RunSummary {
+        RunSummary {
+            verdicts: self.verdicts,
+            timeline: self.timeline,
+            routes: self.routes,
+            groups: self.groups,
+            refusals: self.refusals,
+            database_connections: self.database_connections,
+            uncompared_effects: self.uncompared_effects,
+            rule_usage: self.rule_usage,
+            schema_changes: self.schema_changes,
+            image_digests: self.image_digests,
+            ..RunSummary::default()
         }
     }
 }
@@ -103,7 +137,7 @@ impl SummaryV1 {
                 uncompared_effects.add(side, UncomparedKind::UnownedRows, &table, row_count);
             }
         }
-        RunSummary {
+        SummaryV2 {
             verdicts: VerdictCounts { matches, mismatches, inconclusive },
             timeline: self.timeline,
             routes: self.routes.into_iter().map(|(name, route)| (name, route.migrate())).collect(),
@@ -115,6 +149,7 @@ impl SummaryV1 {
             schema_changes: self.schema_changes,
             image_digests: self.image_digests,
         }
+        .migrate()
     }
 }
 

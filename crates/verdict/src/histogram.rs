@@ -36,6 +36,15 @@ impl LatencyHistogram {
         other.0.iter().for_each(|&(lower_bound, count)| self.add_count(lower_bound, count));
     }
 
+    /// Returns the latencies that `part` lacks.
+    pub fn subtract(&self, part: &Self) -> Self {
+        let buckets = self.0.iter().map(|&(lower_bound, count)| {
+            let removed = part.0.iter().find(|bucket| bucket.0 == lower_bound);
+            (lower_bound, count.saturating_sub(removed.map_or(0, |bucket| bucket.1)))
+        });
+        Self(buckets.filter(|bucket| bucket.1 > 0).collect())
+    }
+
     /// The number of latencies.
     pub fn count(&self) -> u64 {
         self.0.iter().map(|bucket| bucket.1).sum()
@@ -57,5 +66,42 @@ impl LatencyHistogram {
             cumulative_count += count;
             (cumulative_count >= rank).then_some(latency)
         })
+    }
+}
+
+/// The times from the capture of a request to the commit of its verdict.
+///
+/// Its buckets are in milliseconds instead of microseconds, so it covers 49 days.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct DelayHistogram(LatencyHistogram);
+
+/// Two quantiles of a [`DelayHistogram`], each within about 3%.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DelayQuantiles {
+    /// The median.
+    pub p50_seconds: f64,
+    /// The 99th percentile.
+    pub p99_seconds: f64,
+}
+
+impl DelayHistogram {
+    const SCALE: u32 = 1000;
+
+    /// Counts one delay.
+    pub fn add(&mut self, delay: Duration) {
+        self.0.add(delay / Self::SCALE);
+    }
+
+    /// Adds every count of `other`.
+    pub fn merge(&mut self, other: &Self) {
+        self.0.merge(&other.0);
+    }
+
+    /// Returns `None` if the histogram is empty.
+    pub fn get_quantiles(&self) -> Option<DelayQuantiles> {
+        let get_seconds =
+            |quantile| Some((self.0.get_quantile(quantile)? * Self::SCALE).as_secs_f64());
+        Some(DelayQuantiles { p50_seconds: get_seconds(0.5)?, p99_seconds: get_seconds(0.99)? })
     }
 }

@@ -5,10 +5,12 @@
 
 mod bounded_map;
 mod comparison;
+mod cost;
 mod difference;
 mod format;
 mod group;
 mod histogram;
+mod race;
 mod route;
 mod summary;
 mod timeline;
@@ -19,11 +21,13 @@ pub use bounded_map::OVERFLOW_KEY;
 pub use comparison::{
     CallView, Comparison, Evidence, Measurement, MessageView, Side, SideView, Stage,
 };
+pub use cost::{ConfirmedIncrease, CostMetric, MetricSummary, RequestCost, RouteCost};
 pub use difference::{
     Channel, Difference, DifferenceKind, Disposition, Location, StatusChange, Suspect,
 };
 pub use group::{DifferenceGroup, DifferenceGroups, Example, GroupKey, MAX_EXAMPLE_COUNT};
-pub use histogram::LatencyHistogram;
+pub use histogram::{DelayHistogram, DelayQuantiles, LatencyHistogram};
+pub use race::{Race, RaceSummary};
 pub use route::{FieldCounts, RouteSummary, SideSummary, UnreproducedCounts};
 pub use summary::{MAX_ROUTE_COUNT, Occurrences, RefusalSummary, RunSummary};
 pub use timeline::Timeline;

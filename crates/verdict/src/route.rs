@@ -147,6 +147,12 @@ impl RouteSummary {
 }
 
 impl SideSummary {
+    /// Returns the latencies without `cold_latencies`, unless there are no others.
+    pub fn get_warm_latencies(&self, cold_latencies: &LatencyHistogram) -> LatencyHistogram {
+        let warm_latencies = self.latency.subtract(cold_latencies);
+        if warm_latencies.count() > 0 { warm_latencies } else { self.latency.clone() }
+    }
+
     fn add(&mut self, measurement: Option<Measurement>) {
         if let Some(measurement) = measurement {
             self.latency.add(measurement.latency);

@@ -7,8 +7,8 @@ use shadowtee_capture::Timestamp;
 
 use crate::bounded_map::{MAX_KEY_COUNT, get_entry, limit_key, merge_counts};
 use crate::{
-    Comparison, DifferenceGroups, InconclusiveReason, OVERFLOW_KEY, RouteSummary, Side, Timeline,
-    UncomparedEffects, UncomparedKind, VerdictCounts,
+    Comparison, DelayHistogram, DifferenceGroups, InconclusiveReason, OVERFLOW_KEY, RaceSummary,
+    RouteCost, RouteSummary, Side, Timeline, UncomparedEffects, UncomparedKind, VerdictCounts,
 };
 
 /// A summary counts the verdicts of this many routes separately.
@@ -46,6 +46,12 @@ pub struct RunSummary {
     pub schema_changes: BTreeSet<String>,
     /// The digests of the images that the workers started for each side.
     pub image_digests: BTreeMap<Side, BTreeSet<String>>,
+    /// The race checks, by route.
+    pub race_checks: BTreeMap<String, RaceSummary>,
+    /// What the requests cost, by route.
+    pub costs: BTreeMap<String, RouteCost>,
+    /// The time from each capture to the commit of its verdict. Empty unless the run is live.
+    pub verdict_delays: DelayHistogram,
 }
 
 /// The refused attempts to reach one destination.
@@ -92,6 +98,9 @@ impl RunSummary {
         let route = limit_key(&self.routes, &verdict.route, MAX_ROUTE_COUNT);
         self.get_route_entry(route).add(comparison);
         self.groups.add(route, comparison);
+        if let Some(cost) = &comparison.cost {
+            get_entry(&mut self.costs, route, MAX_ROUTE_COUNT).add(comparison, cost);
+        }
         self.add_rule_usage(&comparison.used_rules);
         self.add_schema_changes(&comparison.schema_changes);
     }
@@ -151,10 +160,16 @@ impl RunSummary {
         }
     }
 
+    /// Returns the race checks of `route`, to add to them.
+    pub fn get_race_entry(&mut self, route: &str) -> &mut RaceSummary {
+        get_entry(&mut self.race_checks, route, MAX_ROUTE_COUNT)
+    }
+
     /// Adds everything in `other`.
     pub fn merge(&mut self, other: &Self) {
         self.verdicts.merge(&other.verdicts);
         self.timeline.merge(&other.timeline);
+        self.verdict_delays.merge(&other.verdict_delays);
         for (route, summary) in &other.routes {
             self.get_route_entry(route).merge(summary);
         }
@@ -184,6 +199,12 @@ impl RunSummary {
         }
         merge_counts(&mut self.rule_usage, &other.rule_usage, MAX_KEY_COUNT);
         self.add_schema_changes(&other.schema_changes);
+        for (route, checks) in &other.race_checks {
+            self.get_race_entry(route).merge(checks);
+        }
+        for (route, cost) in &other.costs {
+            get_entry(&mut self.costs, route, MAX_ROUTE_COUNT).merge(cost);
+        }
         for (&side, digests) in &other.image_digests {
             digests.iter().for_each(|digest| self.add_image_digest(side, digest));
         }

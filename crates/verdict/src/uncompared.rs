@@ -29,6 +29,10 @@ define_reasons! {
         ClearedBoolean = "cleared_boolean",
         /// Rows written to a table with a constraint that the snapshot does not enforce, named by the table.
         UnenforcedConstraint = "unenforced_constraint",
+        /// Calls to a telemetry stub, named by its URL. The declaration of the stub is their waiver.
+        Telemetry = "telemetry",
+        /// Pairs of requests that change rows, on a route without a successful race check, named by the route.
+        UncheckedRace = "unchecked_race",
     }
 }
 

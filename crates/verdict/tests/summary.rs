@@ -149,13 +149,15 @@ fn a_migration_counts_once_and_other_uncompared_effects_are_summed() {
 fn a_version_1_summary_is_migrated_whole() {
     let bytes = [include_bytes!("summary-1.postcard").as_slice(), &[7]].concat();
     let (summary, next_field): (RunSummary, u8) = postcard::from_bytes(&bytes).unwrap();
-    let mut expected = summarize(0..100);
+    let mut expected = summarize_with_every_field();
     expected.routes.values_mut().for_each(|route| route.stages.clear());
-    expected.add_database_connections(Side::Control, "app@shop", 4);
-    expected.add_uncompared_effect(Side::Candidate, UncomparedKind::UnownedRows, "outbox", 5);
-    expected.schema_changes.insert("added column orders.tip".into());
-    expected.add_image_digest(Side::Candidate, "sha256:01");
     assert_eq!((summary, next_field), (expected, 7));
+}
+
+#[test]
+fn a_version_2_summary_is_migrated_whole() {
+    let bytes = [include_bytes!("summary-2.postcard").as_slice(), &[7]].concat();
+    assert_eq!(postcard::from_bytes(&bytes), Ok((summarize_with_every_field(), 7_u8)));
 }
 
 #[test]
@@ -173,4 +175,13 @@ fn quantiles_are_within_the_bucket_width() {
         let actual = histogram.get_quantile(quantile).unwrap().as_micros() as f64;
         assert!((actual / expected - 1.0).abs() < 0.04, "quantile {quantile}: {actual}");
     }
+}
+
+fn summarize_with_every_field() -> RunSummary {
+    let mut summary = summarize(0..100);
+    summary.add_database_connections(Side::Control, "app@shop", 4);
+    summary.add_uncompared_effect(Side::Candidate, UncomparedKind::UnownedRows, "outbox", 5);
+    summary.schema_changes.insert("added column orders.tip".into());
+    summary.add_image_digest(Side::Candidate, "sha256:01");
+    summary
 }

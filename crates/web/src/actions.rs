@@ -11,7 +11,7 @@ use axum::response::Redirect;
 use maud::{Markup, html};
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::RunId;
-use shadowtee_cluster::{Acceptance, RunChange};
+use shadowtee_cluster::{Acceptance, ControllerError, ReplayRequest, Run, RunChange};
 use shadowtee_verdict::{Channel, DifferenceKind, Location};
 
 use crate::Backend;
@@ -38,20 +38,24 @@ impl RunEditor {
         if name.is_empty() { user } else { format!("{name}, as {user}") }
     }
 
-    async fn apply(
-        self,
-        name: &str,
-        changes: impl IntoIterator<Item = RunChange>,
-    ) -> Result<Redirect, PageError> {
-        for change in changes {
-            self.backend
-                .controller
-                .change_run_for(self.describe_user(name), *self.run, change)
-                .await
-                .map_err(|error| PageError::from(error).with_outcome(MAYBE_CHANGED))?;
-        }
-        Ok(Redirect::to(&format!("/runs/{}", *self.run)))
+    async fn apply_change(&self, name: &str, change: RunChange) -> Result<(), PageError> {
+        let controller = &self.backend.controller;
+        let result = controller.change_run_for(self.describe_user(name), *self.run, change).await;
+        result.map_err(|error| self.convert_error(error, MAYBE_CHANGED))
     }
+
+    async fn get_run(&self, outcome: &'static str) -> Result<Run, PageError> {
+        let result = self.backend.controller.get_run(Some(*self.run)).await;
+        result.map_err(|error| self.convert_error(error, outcome))
+    }
+
+    fn convert_error(&self, error: ControllerError, outcome: &'static str) -> PageError {
+        PageError::from(error).with_outcome(outcome).with_run(*self.run)
+    }
+}
+
+fn redirect_to_run(id: RunId) -> Redirect {
+    Redirect::to(&format!("/runs/{id}"))
 }
 
 /// Names a difference. The optional fields are needed only where the rest is ambiguous.
@@ -115,6 +119,10 @@ pub async fn accept_difference(
     Form(mut form): Form<DifferenceForm>,
 ) -> Result<Redirect, PageError> {
     let selection = form.take_name()?;
+    if form.reason.trim().is_empty() {
+        let message = "Nothing was accepted. Go back, and enter why this difference is intended.";
+        return Err(PageError::new(StatusCode::BAD_REQUEST, message).with_run(*editor.run));
+    }
     let loaded = editor.backend.load_report(*editor.run).await;
     let (results, report) = loaded.map_err(|error| error.with_outcome(NOT_CHANGED))?;
     let regressions = report.differences.iter().flat_map(|cause| cause.groups());
@@ -135,7 +143,21 @@ pub async fn accept_difference(
         approver: editor.describe_user(name),
         time: results.created_at,
     };
-    editor.apply(name, [RunChange::AcceptDifference(acceptance)]).await
+    editor.apply_change(name, RunChange::AcceptDifference(acceptance.clone())).await?;
+    // The controller keeps the first acceptance of a difference.
+    let mut acceptances = editor.get_run(MAYBE_CHANGED).await?.acceptances.into_iter();
+    match acceptances.find(|it| it.covers(location, kind, status_change.as_deref())) {
+        Some(Acceptance { reason, approver, time, .. })
+            if (&reason, &approver) != (&acceptance.reason, &acceptance.approver) =>
+        {
+            let message = format!(
+                "Already accepted at {time} by {approver}, with the reason “{reason}”. Your reason was \
+                 not saved. To replace the acceptance, revoke it first."
+            );
+            Err(PageError::new(StatusCode::CONFLICT, message).with_run(*editor.run))
+        }
+        _ => Ok(redirect_to_run(*editor.run)),
+    }
 }
 
 pub async fn revoke_acceptance(
@@ -143,8 +165,7 @@ pub async fn revoke_acceptance(
     Form(mut form): Form<DifferenceForm>,
 ) -> Result<Redirect, PageError> {
     let selection = form.take_name()?;
-    let run = editor.backend.controller.get_run(Some(*editor.run)).await;
-    let run = run.map_err(|error| PageError::from(error).with_outcome(NOT_CHANGED))?;
+    let run = editor.get_run(NOT_CHANGED).await?;
     let acceptances = (run.acceptances.into_iter())
         .filter(|it| selection.selects(&it.location, it.kind, &it.status_change))
         .map(|it| RunChange::RevokeAcceptance(it.location, it.kind, it.status_change));
@@ -153,15 +174,40 @@ pub async fn revoke_acceptance(
             rule.route.as_ref() == Some(&selection.route) && rule.field == selection.field
         })
         .map(RunChange::Revoke);
-    editor.apply("", Vec::from_iter(acceptances.chain(rules))).await
+    for change in Vec::from_iter(acceptances.chain(rules)) {
+        editor.apply_change(form.approver.trim(), change).await?;
+    }
+    Ok(redirect_to_run(run.id))
 }
 
 pub async fn stop_run(editor: RunEditor) -> Result<Redirect, PageError> {
-    editor.apply("", [RunChange::Stop]).await
+    editor.apply_change("", RunChange::Stop).await?;
+    Ok(redirect_to_run(*editor.run))
 }
 
 pub async fn cancel_run(editor: RunEditor) -> Result<Redirect, PageError> {
-    editor.apply("", [RunChange::Cancel]).await
+    editor.apply_change("", RunChange::Cancel).await?;
+    Ok(redirect_to_run(*editor.run))
+}
+
+#[derive(Deserialize)]
+pub struct ReplayForm {
+    /// Chosen when the form was rendered, so that a second submission starts no second run.
+    request_id: u64,
+    spec_of: RunId,
+    is_mismatches_only: bool,
+}
+
+pub async fn replay_run(
+    editor: RunEditor,
+    Form(ReplayForm { request_id, spec_of, is_mismatches_only }): Form<ReplayForm>,
+) -> Result<Redirect, PageError> {
+    let (range_of, user) = (*editor.run, editor.describe_user(""));
+    // Each choice in one form is a request of its own.
+    let request_id = request_id ^ (spec_of.0 << 1) ^ u64::from(is_mismatches_only);
+    let request = ReplayRequest { request_id, range_of, spec_of, is_mismatches_only, user };
+    let result = editor.backend.controller.replay_run(request).await;
+    Ok(redirect_to_run(result.map_err(|error| editor.convert_error(error, MAYBE_CHANGED))?.id))
 }
 
 #[cfg(test)]

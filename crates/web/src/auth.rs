@@ -39,6 +39,11 @@ pub enum Access {
     Admin,
 }
 
+tokio::task_local! {
+    /// That of the request which is being handled, once it has been admitted.
+    pub static CURRENT_ACCESS: Access;
+}
+
 pub struct Tokens {
     tokens: Vec<(Access, String)>,
     sessions: Mutex<Sessions>,
@@ -111,11 +116,11 @@ pub async fn require_token(
             (StatusCode::UNAUTHORIZED, page).into_response()
         }
         Some(Access::ReadOnly) if !request.method().is_safe() => {
-            PageError::new(StatusCode::FORBIDDEN, "This needs the admin token.").into_response()
+            PageError::for_missing_admin_token().into_response()
         }
         Some(access) => {
             request.extensions_mut().insert(access);
-            next.run(request).await
+            CURRENT_ACCESS.scope(access, next.run(request)).await
         }
     }
 }

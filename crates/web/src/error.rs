@@ -6,6 +6,7 @@ use axum::body::to_bytes;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use maud::html;
+use shadowtee_capture::RunId;
 use shadowtee_cluster::ControllerError;
 use shadowtee_log::LogError;
 
@@ -20,15 +21,40 @@ pub struct PageError {
     problems: Vec<String>,
     /// What became of a submitted form.
     outcome: Option<&'static str>,
+    /// The run to which the page links.
+    run: Option<RunId>,
 }
 
 impl PageError {
     pub fn new(status: StatusCode, message: impl Display) -> Self {
-        Self { status, message: message.to_string(), problems: Vec::new(), outcome: None }
+        Self {
+            status,
+            message: message.to_string(),
+            problems: Vec::new(),
+            outcome: None,
+            run: None,
+        }
     }
 
     pub fn from_internal(error: impl Display) -> Self {
         Self::new(StatusCode::INTERNAL_SERVER_ERROR, error)
+    }
+
+    pub fn for_missing_admin_token() -> Self {
+        Self::new(StatusCode::FORBIDDEN, "This needs the admin token.")
+    }
+
+    /// For a failed lookup, whose refusal means that there is no such run.
+    pub fn from_lookup(error: ControllerError) -> Self {
+        match error {
+            ControllerError::Refused(reason) => Self::new(StatusCode::NOT_FOUND, reason),
+            error => error.into(),
+        }
+    }
+
+    /// Adds a link to the page of `run`.
+    pub fn with_run(self, run: RunId) -> Self {
+        Self { run: Some(run), ..self }
     }
 
     /// Says what an outage has meant for a submitted form. A reload would not submit it again.
@@ -65,7 +91,10 @@ impl IntoResponse for PageError {
             p { (self.message) }
             (render_problems(&self.problems))
             @if is_transient { p.muted { (self.outcome.unwrap_or("This page reloads until the cluster has recovered.")) } }
-            p { a href="/" { "All runs" } }
+            p {
+                @if let Some(run) = self.run { a href={ "/runs/" (run) } { "Back to run " (run) } " · " }
+                a href="/" { "All runs" }
+            }
         };
         let page = Page::new(self.status.to_string(), content)
             .with_refresh(is_transient && self.outcome.is_none());

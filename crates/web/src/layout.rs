@@ -4,6 +4,8 @@ use axum::response::{Html, IntoResponse, Response};
 use maud::{Markup, PreEscaped, html};
 use shadowtee_report::render_document;
 
+use crate::auth::{Access, CURRENT_ACCESS};
+
 const REFRESH_SECONDS: u32 = 10;
 
 pub struct Page {
@@ -35,7 +37,12 @@ impl IntoResponse for Page {
                 a href="/" { "Runs" }
                 a href="/nodes" { "Nodes" }
                 a href="/audit" { "Audit log" }
-                form method="post" action="/logout" { button { "Sign out" } }
+                @if let Ok(access) = CURRENT_ACCESS.try_get() {
+                    form method="post" action="/logout" {
+                        span.badge { @if access == Access::Admin { "admin" } @else { "read-only" } }
+                        button { "Sign out" }
+                    }
+                }
             }
             main { h1 { (self.title) } (self.content) }
         };

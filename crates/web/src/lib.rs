@@ -8,6 +8,7 @@ mod auth;
 mod backend;
 mod charts;
 mod error;
+mod gate_cache;
 mod layout;
 mod metrics;
 mod pages;
@@ -68,7 +69,8 @@ pub async fn serve(
     controller: ControllerClient,
     log: LogClient,
 ) -> WebError {
-    let backend = Arc::new(Backend { controller, log, config_path: config_path.into() });
+    let (config_path, gate_cache) = (config_path.into(), Default::default());
+    let backend = Arc::new(Backend { controller, log, config_path, gate_cache });
     let serve_ui = listen(node.ui_listen, || {
         let directory =
             config.cluster.credentials_directory.as_ref().ok_or(WebError::NoCredentials)?;
@@ -112,6 +114,7 @@ fn build_ui_router(tokens: Arc<Tokens>) -> Router<Arc<Backend>> {
         .route("/runs/{run}/sign-off.html", get(pages::overview::show_sign_off))
         .route("/runs/{run}/accept", post(actions::accept_difference))
         .route("/runs/{run}/revoke", post(actions::revoke_acceptance))
+        .route("/runs/{run}/replay", post(actions::replay_run))
         .route("/runs/{run}/stop", get(pages::confirmation::confirm_stop).post(actions::stop_run))
         .route(
             "/runs/{run}/cancel",

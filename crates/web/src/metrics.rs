@@ -14,7 +14,7 @@ use axum::routing::get;
 use prometheus::TextEncoder;
 use prometheus::proto::{Counter, Gauge, LabelPair, Metric, MetricFamily, MetricType};
 use shadowtee_capture::{DropCounts, DropReason};
-use shadowtee_cluster::{ClusterStatus, RunReport};
+use shadowtee_cluster::{ClusterStatus, RunProgress, RunReport};
 use shadowtee_log::ClusterLedger;
 use shadowtee_verdict::Side;
 
@@ -149,6 +149,7 @@ impl Metrics {
                 is_alive,
             );
         }
+        status.runs.iter().for_each(|progress| self.add_progress(progress));
         for agent in &status.agents {
             let is_active = agent.heartbeat.fingerprint == status.fingerprint;
             self.add(
@@ -178,6 +179,19 @@ impl Metrics {
                     lag,
                 );
             }
+        }
+    }
+
+    fn add_progress(&mut self, progress: &RunProgress) {
+        let id = ("run", &*progress.run.to_string());
+        if let Some(seconds) = progress.remaining_seconds {
+            let help = "The estimated time until a run with an end has finished.";
+            self.add("run_remaining_seconds", help, &[id], seconds as f64);
+        }
+        let Some(delay) = progress.verdict_delay else { return };
+        for (quantile, seconds) in [("0.5", delay.p50_seconds), ("0.99", delay.p99_seconds)] {
+            let help = "The time from a capture to its verdict, in the last minutes of a live run.";
+            self.add("run_verdict_delay_seconds", help, &[id, ("quantile", quantile)], seconds);
         }
     }
 

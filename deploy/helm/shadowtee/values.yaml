@@ -44,7 +44,7 @@ roles:
     volumes: []
     volumeMounts: []
   snapshot:
-    # 1 for a service with a database.
+    # 1 for a service with a database, or more for standbys.
     replicas: 0
     storage: 200Gi
     resources:

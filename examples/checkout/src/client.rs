@@ -12,10 +12,13 @@ use hyper_util::rt::TokioExecutor;
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 
+/// An HTTP/1.1 client whose clones share one pool of connections.
 #[derive(Clone)]
 pub struct HttpClient(Client<HttpConnector, Full<Bytes>>);
 
 impl HttpClient {
+    /// Creates a client with an empty pool.
+    #[allow(clippy::new_without_default, reason = "a pool is created explicitly")]
     pub fn new() -> Self {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);

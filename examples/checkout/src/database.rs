@@ -6,6 +6,7 @@ use tokio_postgres::NoTls;
 
 use crate::dataset::{self, Customer, DatasetSize, MENU_LENGTH};
 
+/// The options of a connection pool.
 #[derive(Clone, clap::Args)]
 pub struct DatabaseOptions {
     /// PostgreSQL's connection URL.
@@ -17,6 +18,7 @@ pub struct DatabaseOptions {
 }
 
 impl DatabaseOptions {
+    /// Creates a pool that connects on demand.
     pub fn create_pool(&self) -> anyhow::Result<Pool> {
         let config = self.database_url.parse().context("invalid database_url")?;
         Ok(Pool::builder(Manager::new(config, NoTls)).max_size(self.pool_size).build()?)

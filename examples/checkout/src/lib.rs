@@ -1,6 +1,7 @@
 //! A food delivery checkout with fake providers and a traffic generator.
 //!
-//! It is an ordinary service: it depends on no shadowtee crate.
+//! It is an ordinary service: it depends on no shadowtee crate. `examples/orders` shares its
+//! HTTP and database code.
 
 #![allow(clippy::print_stdout, clippy::print_stderr, reason = "an example")]
 
@@ -17,6 +18,11 @@ mod traffic;
 use std::process::ExitCode;
 
 use clap::Parser;
+
+pub use self::client::HttpClient;
+pub use self::database::DatabaseOptions;
+pub use self::server::serve;
+pub use self::service::{ApiError, CustomerId, NOT_FOUND, TraceContext};
 
 /// A food delivery checkout, its providers and its traffic.
 #[derive(Parser)]

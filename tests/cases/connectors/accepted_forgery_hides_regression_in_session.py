@@ -1,10 +1,8 @@
 """RESTORE-2: an accepted forgery hides the regression of a later request of the same session.
 
 Trigger:  in one session, POST /maintenance has a forged token, and POST /quotes a revoked one. v2 has
-          lost the revocation check, which follows the check for maintenance. There are no lanes.
+          lost the revocation check, which follows the check for maintenance. There is no change log.
 Expected: every quote is a mismatch on v2.
-Cause:    `execute_step` (crates/replay/src/exclusive/session_replay.rs) adds to `forged_requests` in a
-          pass that is already discarded, so the quote never gets a valid signature again.
 --control: POST /maintenance has no token.
 """
 

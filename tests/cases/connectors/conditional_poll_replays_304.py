@@ -3,7 +3,7 @@
 Trigger:  the service polls a context-free route for its feature flags with `If-None-Match`. The log
           has the one 200, and then only 304s. The run starts after more than 32 polls.
 Expected: a new process gets the recorded 200, and every request matches.
-Actual:   it gets 304 and never has flags. Every request is inconclusive, or a mismatch without a control.
+Actual:   it gets 304 and never has flags. Every request is inconclusive.
 Cause:    `hash_content` omits the headers, so `ContextFreeRecordings` (crates/interceptor) takes the 200
           and the 304s for one call: `find` compares the nearest 32, and `remove_before` keeps the newest.
 --control: the service sends no `If-None-Match`.
@@ -77,10 +77,7 @@ def test_case(cluster):
     cluster.run_command("run", "stop", "--wait")
     calls = [it for it in cluster.export_captures() if it["kind"] == "context_free_call"]
     assert any("fee" in str(call["response"]["body"]) for call in calls), "the log lacks the 200"
-    actual = {"control": count_verdicts(cluster)}
-    cluster.run_command("run", "start", "--range-of", "2", "--no-control", "--wait")
-    actual["no_control"] = count_verdicts(cluster)
-    exit_with_result({name: {"match": 12} for name in actual}, actual)
+    exit_with_result({"match": 12}, count_verdicts(cluster))
 
 
 if sys.argv[1:2] == ["--serve"]:

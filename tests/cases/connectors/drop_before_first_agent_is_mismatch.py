@@ -1,11 +1,11 @@
-"""F2: without a control, production's own version is a mismatch after a request that a gateway
+"""F2: production's own version is a mismatch after a request that a gateway
 dropped before it had an agent.
 
 Trigger: a gateway starts while its agent is stopped, and forwards a write. The session then reads
-through another gateway. The run has no control.
+through another gateway.
 Expected: no mismatch. The session lacks the write, which is a gap.
 Actual: the read is a mismatch.
-Cause: only an agent reports a tee to the log, and a live run does not revise its verdicts.
+Cause: a run needed no control. Only an agent reports a tee to the log, and a live run does not revise its verdicts.
 --control: the agent runs.
 """
 
@@ -44,7 +44,7 @@ def test_case(cluster):
             time.sleep(3)
         cluster.start_node("gateway", "gateway-2")
         wait_until(lambda: is_listening(cluster.ports["gateway-2"]), "the gateway")
-    cluster.start_run("--no-control")
+    cluster.start_run()
     cluster.send_request("write", "POST", "/items", session="customer", gateway="gateway-2")
     cluster.send_request("read", "GET", "/items", session="customer")
     cluster.wait_for_verdicts(2 if IS_CONTROL_RUN else 1)

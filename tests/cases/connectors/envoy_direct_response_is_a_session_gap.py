@@ -3,7 +3,7 @@
 Trigger: Envoy has a `direct_response` route (robots.txt, a health check) or a `redirect` route.
 Each of 20 sessions requests it once, and then requests /total, which v2 computes wrongly.
 Production is healthy, and no user disconnects.
-Expected: no drop; production's version passes the gate; without a control, v2 gets 20
+Expected: no drop; production's version passes the gate; v2 gets 20
 mismatches.
 Actual: 20 `aborted` drops; production's version fails the gate; v2 gets 20 `session_gap`.
 Cause: crates/envoy-module/src/filter.rs:151-159 turns every other local reply into
@@ -58,9 +58,7 @@ def test_case(cluster):
         assert cluster.send_request("total", "GET", "/total", session=f"user{index}").status == 200
     assert cluster.replay_traffic("v1")["total"] == {"match": 20}
     gate_status, drop_counts = get_gate_status(cluster), cluster.get_ledger()["cluster"]["dropped"]
-    cluster.run_command(
-        "run", "start", "--range-of", "1", "--candidate", "v2", "--no-control", "--wait"
-    )
+    cluster.run_command("run", "start", "--range-of", "1", "--candidate", "v2", "--wait")
     verdicts = map(json.loads, cluster.run_command("report", "--format", "jsonl").splitlines())
     verdict_counts = dict(
         collections.Counter(verdict.get("reason") or verdict["verdict"] for verdict in verdicts)

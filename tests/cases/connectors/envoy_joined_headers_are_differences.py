@@ -2,10 +2,9 @@
 
 Trigger: the Envoy module, and a service whose response repeats `Vary` (as Spring's CORS support
 does on every response) or `Cache-Control`.
-Expected: 20 matches, with and without a control.
+Expected: 20 matches.
 Actual: the capture has one field with the joined values, and the replay has the service's
-separate fields. All 20 are inconclusive with a control, so the gate can never pass, and all 20
-are mismatches without one.
+separate fields. All 20 are inconclusive, so the gate can never pass.
 Cause: Envoy joins repeated inline headers with commas before any filter sees them, and
 crates/envoy-module/src/filter.rs:107-117 saves that. crates/diff/src/channel/message.rs:67-98
 does not treat the two forms as equal (RFC 9110, section 5.3).
@@ -20,7 +19,6 @@ from cluster_fixture import (
     IS_CONTROL,
     get_gate_status,
     remove_builtin_proxies,
-    replay_without_control,
     run_case,
     start_envoy,
 )
@@ -53,13 +51,8 @@ def test_case(cluster):
         assert cluster.send_request("menu", "GET", "/menu").status == 204
     outcomes = dict(cluster.replay_traffic("v1")["menu"])
     gate_status = get_gate_status(cluster)
-    verdict_counts = replay_without_control(cluster)
-    actual = f"with a control {outcomes} and gate exit status {gate_status}, without one {verdict_counts}"
-    return (
-        outcomes == verdict_counts == {"match": 20},
-        "20 matches with and without a control",
-        actual,
-    )
+    actual = f"{outcomes} and gate exit status {gate_status}"
+    return outcomes == {"match": 20}, "20 matches", actual
 
 
 run_case(case, test_case)

@@ -20,7 +20,9 @@ REQUEST_COUNT = 200
 VARIANT = os.environ.get("VARIANT", "")
 VERSION = os.environ.get("SERVICE_VERSION")
 case = Case(
-    settings={"egress.stub": '[{ url = "http://traces.test/spans", body = "{}" }]'},
+    settings={
+        "egress.stub": '[{ url = "http://traces.test/spans", body = "{}", telemetry = true }]'
+    },
     policy='[inbound."POST /orders"]',
     schema="CREATE TABLE orders (id serial PRIMARY KEY);",
     environment={"VARIANT": "control" if IS_CONTROL else VARIANT},

@@ -1,7 +1,7 @@
 """WIRE-7: after `gateway --replace`, a session with a rotated cookie is split without a gap.
 
 Trigger:  guests create a cart and log in, which replaces the session cookie. The sole gateway is
-          replaced. They then read the cart. The run has no control.
+          replaced. They then read the cart.
 Expected: no mismatch on production's own version: `match`, or `session_gap` as with two gateways.
 Actual:   the reads are mismatches.
 Cause:    the new tee has an empty `RotationTable` (crates/tee/src/producer/rotation.rs), so the cookie
@@ -50,7 +50,7 @@ def get_cart(request):
 
 
 def test_case(cluster):
-    cluster.start_run("--no-control")
+    cluster.start_run()
     cluster.send_request("unrelated", "POST", "/carts")
     time.sleep(4)
     cookies = {}

@@ -3,8 +3,6 @@
 Trigger:  clients POST with tokens of a retired key. Their `key_version` claim is refused too.
           v2 answers 500 instead of 401 if the signature is invalid.
 Expected: no request matches on v2, and `report --check` exits with 1.
-Cause:    `execute_round` (crates/replay/src/exclusive/executor.rs) keeps only the execution with
-          a valid signature if the control refuses it, and discards the concurrent replay's 500.
 --control: the claim is current, so only the signature is refused.
 """
 
@@ -20,7 +18,6 @@ case = Case(
     settings={
         "replay.jwt.secret_variable": '"JWT_SECRET"',
         "replay.call_window": '"1s"',
-        "replay.max_lanes": "2",
         "replay.candidate": '"v2"',
     },
     production_environment={"JWT_SECRET": "production's secret"},

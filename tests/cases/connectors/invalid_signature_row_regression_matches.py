@@ -3,8 +3,6 @@
 Trigger:  clients POST with tokens of a retired key, whose `key_version` claim is refused too. The
           service inserts an audit row for an invalid signature. v2 omits that row.
 Expected: no request matches on v2, and `report --check` exits with 1.
-Cause:    `rank_signature` (crates/replay/src/exclusive/executor.rs) uses `do_sides_differ`, which covers
-          only responses and calls, so the round with a valid signature counts.
 --control: the claim is current, so only the signature is refused.
 """
 
@@ -21,7 +19,6 @@ case = Case(
     settings={
         "replay.jwt.secret_variable": '"JWT_SECRET"',
         "replay.call_window": '"1s"',
-        "replay.max_lanes": "2",
         "replay.candidate": '"v2"',
     },
     production_environment={"JWT_SECRET": "production's secret"},

@@ -4,10 +4,9 @@ differences.
 Trigger: a Java service calls its provider with `HttpClient.newHttpClient()` at the recorder's
 http:// base URL. By default that client adds `Upgrade: h2c`, `HTTP2-Settings` and `Connection:
 Upgrade, HTTP2-Settings`.
-Expected: 20 matches, with and without a control.
+Expected: 20 matches.
 Actual: every request with a call differs in `headers.upgrade` and `headers.http2-settings`. All
-20 are inconclusive with a control, so the gate can never pass, and all 20 are mismatches
-without one.
+20 are inconclusive, so the gate can never pass.
 Cause: the recorder removes both fields before it copies the call
 (crates/proxy/src/http1/head.rs:71-96), the interceptor keeps them
 (crates/interceptor/src/server/calls.rs:142-154), and `is_incidental` lists neither
@@ -23,7 +22,7 @@ import sys
 import tempfile
 
 from cluster import Case
-from cluster_fixture import IS_CONTROL, get_gate_status, replay_without_control, run_case
+from cluster_fixture import IS_CONTROL, get_gate_status, run_case
 
 SOURCE = """
 import com.sun.net.httpserver.HttpServer;
@@ -95,13 +94,8 @@ def test_case(cluster):
         assert cluster.send_request("quote", "GET", "/quote").parse_json() == {"fee": 250}
     outcomes = dict(cluster.replay_traffic("v1")["quote"])
     gate_status = get_gate_status(cluster)
-    verdict_counts = replay_without_control(cluster)
-    actual = f"with a control {outcomes} and gate exit status {gate_status}, without one {verdict_counts}"
-    return (
-        outcomes == verdict_counts == {"match": 20},
-        "20 matches with and without a control",
-        actual,
-    )
+    actual = f"{outcomes} and gate exit status {gate_status}"
+    return outcomes == {"match": 20}, "20 matches", actual
 
 
 run_case(case, test_case)

@@ -2,7 +2,7 @@
 gap.
 
 Trigger: ten sessions each add three items to a cart. The local kill switch is on during the
-second request of each. The range is replayed on production's version without a control.
+second request of each. The range is replayed on production's version.
 Expected: no mismatch. The third requests are `session_gap`, as they are after a dropped copy.
 Actual: 10 mismatches (count 2 against 3).
 Cause: crates/tee/src/producer/copy.rs:345-347 and 105-109 count the request as ineligible, and
@@ -15,7 +15,7 @@ import collections
 import time
 
 from cluster import Case
-from cluster_fixture import IS_CONTROL, replay_without_control, run_case
+from cluster_fixture import IS_CONTROL, run_case
 
 case = Case(
     settings={"agent.local.socket": '"tee.sock"', "capture.max_body_bytes": '"64 KiB"'},
@@ -51,10 +51,9 @@ def test_case(cluster):
     add_items({"note": "x" * 100_000} if IS_CONTROL else {})
     switch_path.unlink(missing_ok=True)
     add_items({})
-    cluster.run_command("run", "stop", "--wait")
-    verdict_counts = replay_without_control(cluster)
-    assert sum(verdict_counts.values()) == 20, f"{verdict_counts} are not 20 verdicts"
-    return "mismatch" not in verdict_counts, "no mismatch", verdict_counts
+    expected = {"match": 10, "no_verdict": 10, "inconclusive:session_gap": 10}
+    outcomes = dict(cluster.replay_traffic("v1")["item"])
+    return outcomes == expected, expected, outcomes
 
 
 run_case(case, test_case)

@@ -2,8 +2,6 @@
 
 Trigger:  v2 keeps the next text message in a global variable. Requests overlap.
 Expected: the gate fails with a concurrency regression.
-Cause:    `find_lone_side` (crates/diff/src/screening.rs) uses only deviations from production, which has
-          no call to a stub.
 --control: the same race, with a recorded provider instead of the stub.
 """
 

@@ -1,12 +1,13 @@
-"""TALLY-5: raising `sample_ratio` gives production's own version mismatches without a control.
+"""TALLY-5: raising `sample_ratio` gives production's own version mismatches.
 
 Trigger:  The documented ramp-up. 20 sessions add an item at `sample_ratio = 0.01`. After
           `apply --sample-ratio 1`, each reads its cart. There is no change log.
           `--control` skips the same writes with `apply --disable`, which leaves a gap.
-Expected: No mismatch. The shadow lacks the sessions' earlier requests, which is `session_gap`.
+Expected: No mismatch. The shadow lacks the sessions' earlier requests, as the control shows.
 Actual:   Each read is a `mismatch`.
 Cause:    `Rules::check_session` (crates/tee/src/producer/admission.rs) counts an unsampled request
-          as ineligible. Unlike the kill switch (CONNECT-29), a higher ratio marks no gap.
+          as ineligible. Unlike the kill switch (CONNECT-29), a higher ratio marks no gap. A run
+          needed no control.
 """
 
 import time
@@ -43,7 +44,7 @@ def get_cart(request):
 
 
 def test_case(cluster):
-    cluster.start_run("--no-control", "--candidate", "v1")
+    cluster.start_run("--candidate", "v1")
     cluster.run_command("apply", *["--disable"] * IS_CONTROL_RUN)
     time.sleep(4)
     for cart_id in CART_IDS:

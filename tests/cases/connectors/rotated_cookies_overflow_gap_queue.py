@@ -1,8 +1,8 @@
 """RESTORE-5: the gaps of continued cookies overflow the tee's queue while the agent is down, so a run
-without a control finds no mismatch, although no copy was dropped.
+finds no mismatch, although no copy was dropped.
 
 Trigger:  the service replaces the session cookie in each response. The agent is paused during 9,000
-          requests, which all fit in the ring. A run without a control starts afterwards.
+          requests, which all fit in the ring. A run starts afterwards.
 Expected: each wrong quote of a new session is a mismatch.
 Cause:    `report_other_session` (crates/tee/src/producer/cookie.rs) pushes a gap for every rotation into
           the queue of 16,384 drops, whose overflow is an untraced gap for all sessions.
@@ -69,7 +69,7 @@ def test_case(cluster):
     print({name: totals[name] for name in ("copied", "saved", "dropped")})
     if totals["dropped"]:
         raise HarnessError("the pause dropped copies")
-    cluster.start_run("--no-control")
+    cluster.start_run()
     for index in range(12):
         for _ in range(2):
             cluster.send_request("quote", "GET", "/quotes", None, {"cookie": f"sid=new{index:08}"})

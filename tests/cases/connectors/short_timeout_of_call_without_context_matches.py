@@ -3,7 +3,6 @@
 Trigger:  the provider takes 1 s for each charge. v2 has a timeout of 0.3 s instead of 30 s.
 Expected: every request is a mismatch.
 Actual:   every request matches.
-Cause:    `list_slow_calls` (crates/replay/src/slow_calls.rs) knows only the calls with a context.
 --control: the call has `baggage`.
 """
 

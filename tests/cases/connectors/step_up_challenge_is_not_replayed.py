@@ -4,8 +4,6 @@ a session's history, so the session's next request is inconclusive.
 Trigger:  GET /statements has a valid JWT, and answers 401 with a challenge for a second factor. The
           client then confirms that challenge.
 Expected: every request matches on v1, and each confirmation is a mismatch on v2.
-Cause:    the concurrent replay and every step that is no target use `SignatureChoice::Likeliest`
-          (crates/replay/src/concurrent/mod.rs, exclusive/executor.rs).
 --control: the challenge has the status 403.
 """
 

@@ -25,7 +25,7 @@ VERSION = os.environ.get("SERVICE_VERSION")
 HAS_EXPORTER = VERSION and (VARIANT == "periodic" or (VARIANT, VERSION) == ("exporter", "v2"))
 case = Case(
     settings={
-        "egress.stub": '[{ url = "http://traces.test/{name}", body = "{}" }]',
+        "egress.stub": '[{ url = "http://traces.test/{name}", body = "{}", telemetry = true }]',
         "replay.candidate": '"v2"',
     },
     policy='[inbound."POST /orders"]',

@@ -4,7 +4,7 @@ Trigger: the gateway's `upstream` has a path prefix, `http://HOST:PORT/api` (the
 error message documents). The candidate is production's version.
 Expected: 20 matches.
 Actual: production got /api/menu, the capture has /menu, and the candidate answers 404. All 20
-are inconclusive with a control, and mismatches without one.
+are inconclusive.
 Cause: crates/proxy/src/exchange.rs:71-72 starts the copy before `rewrite_request` adds the
 prefix (route.rs:135-137), and nothing adds it on replay. The Envoy module was corrected for the
 same fault (journal/protocol-assumptions.md).
@@ -13,7 +13,7 @@ same fault (journal/protocol-assumptions.md).
 same request."""
 
 from cluster import Case
-from cluster_fixture import IS_CONTROL, replace_in_config, replay_without_control, run_case
+from cluster_fixture import IS_CONTROL, replace_in_config, run_case
 
 case = Case(
     policy="""
@@ -39,13 +39,7 @@ def test_case(cluster):
             == 200
         )
     outcomes = dict(cluster.replay_traffic("v1")["menu"])
-    verdict_counts = replay_without_control(cluster)
-    actual = f"with a control {outcomes}, without one {verdict_counts}"
-    return (
-        outcomes == verdict_counts == {"match": 20},
-        "20 matches with and without a control",
-        actual,
-    )
+    return outcomes == {"match": 20}, "20 matches", outcomes
 
 
 run_case(case, test_case)

@@ -7,11 +7,6 @@ ORM's `has_many` does, from
           sends traffic for longer.
 Expected: no mismatch.
 Actual:   some requests are mismatches (`body.items[] reordered`), and the gate fails.
-Cause:    (inferred from the control) each side's server runs autovacuum on its own timer
-          (crates/database/src/shadow.rs:24-38 leaves it on). A lane applies production's rows
-          to one side before its vacuum and to the other after it, so they land in different
-          slots. That lasts through every round and every restart of the services, which is what
-          makes a difference a mismatch.
 Control:  autovacuum is off in the shadow databases.
 """
 

@@ -43,7 +43,7 @@ def test_case(cluster):
     first = cluster.list_generations()[-1]
     if not cluster.has_change_log(first):
         sys.exit("production is not followed")
-    cluster.execute_in_production("ALTER TABLE orders ADD tip_cents int")
+    cluster.execute_in_production("ALTER TABLE orders RENAME note TO remark")
     wait_until(lambda: "diverged" in cluster.read_shadow_log(), "the follower to diverge", 60)
     query = "SELECT pid FROM pg_stat_activity WHERE application_name LIKE 'shadowtee%' AND query LIKE 'COPY%'"
     wait_until(lambda: cluster.execute_in_production(query), "the reload to copy rows", 60)

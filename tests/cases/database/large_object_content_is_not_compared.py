@@ -1,7 +1,7 @@
 """M12: a request that writes wrong content to a large object is no mismatch.
 
 Trigger:  each request stores an invoice as a large object. v2 stores a wrong total.
-Expected: every request is a mismatch.
+Expected: every request is a match on v1, and a mismatch on v2.
 Actual:   every request is `unverified_rows`.
 Cause:    logical decoding does not report the content of large objects.
 Control:  the invoice is a row.
@@ -36,7 +36,8 @@ def create_invoice(request):
 def test_case(cluster):
     for _ in range(REQUEST_COUNT):
         assert cluster.send_request("invoice", "POST", "/invoices").status == 200
-    expected, actual = {"mismatch": REQUEST_COUNT}, dict(cluster.replay_traffic("v2")["invoice"])
+    expected = [{"match": REQUEST_COUNT}, {"mismatch": REQUEST_COUNT}]
+    actual = [dict(cluster.replay_traffic(version)["invoice"]) for version in ("v1", "v2")]
     return expected == actual, f"expected: {expected}; actual: {actual}"
 
 

@@ -1,20 +1,14 @@
-"""DATABASE-20: if the service runs idempotent DDL as it starts, a regression that a lane has
+"""DATABASE-20: if the service runs idempotent DDL as it starts, a regression that one execution has
 seen becomes a `match`.
 
 Trigger:  both versions run ALTER TABLE ... ADD COLUMN IF NOT EXISTS at every start, as services
 that migrate themselves
           do, and the gate has the waiver that the report proposes for it. The candidate writes
           a wrong amount in a branch that another writer has enabled since the snapshot, so only
-          a lane reaches it. There are 12 requests, all within the 256 that are verified, in a
+          production's state reaches it. There are 12 requests, in a
           replay of a saved range.
 Expected: 12 mismatches, or at least no match, and the gate fails.
 Actual:   12 matches, and `report --check` exits with 0.
-Cause:    the lane finds the difference, and restarts the services to confirm it. The DDL of
-that start sets
-          has_schema_change (crates/replay/src/exclusive/executor.rs:121), so the lane fails
-          (line 352). After two failures, crates/replay/src/partition/reexecution.rs:252 clears
-          is_verified, and the concurrent replay's match stands. Four failures end the
-          generation's lanes. Any other lane failure has the same effect.
 Control:  the service runs no DDL as it starts.
 """
 

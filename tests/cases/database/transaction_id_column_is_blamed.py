@@ -8,11 +8,6 @@ audit trigger does. The
           optimistic locking in Npgsql does.
 Expected: every request is a match.
 Actual:   every request is a mismatch at audit_log.transaction_id, and the gate fails.
-Cause:    (inferred from the figures) sequences and the clock are aligned between the sides
-before a round
-          (crates/replay/src/exclusive/lane.rs:420-432), but the transaction counter is not, and
-          the migration has advanced only the candidate's. The field is then noise that must be
-          as near to the control's value as two of the control's were.
 Control:  the candidate has no migration.
 """
 

@@ -5,7 +5,6 @@ Trigger:  Each webhook arrives just before its order is inserted, waits, and the
           writes a wrong amount.
 Expected: No match, and the gate fails.
 Actual:   Every request matches.
-Cause:    A lane accepted the state at the request's start, on which neither side writes.
 Control:  The order is inserted before its webhook arrives.
 """
 

@@ -1,11 +1,16 @@
 """What every harness shares."""
 
+import json
+import os
 import shutil
 import sys
 from pathlib import Path
 
 # Python exits with 1 after an uncaught exception, so a crash never counts as the bug.
 BUG_EXIT_STATUS = 10
+SETTINGS_VARIABLE = "CASE_SETTINGS"
+# A map from dotted keys of shadowtee.toml to TOML values, which replace those of every case.
+SETTING_OVERRIDES = json.loads(os.environ.get(SETTINGS_VARIABLE, "{}"))
 
 
 def exit_with_summary(is_correct, summary):

@@ -1,6 +1,5 @@
 """Extends cluster.py for `connectors`: changes of the configuration, and Envoy."""
 
-import collections
 import glob
 import json
 import os
@@ -31,16 +30,6 @@ def get_gate_status(running_cluster):
         cwd=running_cluster.directory,
         capture_output=True,
     ).returncode
-
-
-def replay_without_control(running_cluster):
-    """After `replay_traffic`, replay the same range on production's version without a control.
-    Return the verdict counts."""
-    running_cluster.run_command(
-        "run", "start", "--range-of", "1", "--candidate", "v1", "--no-control", "--wait"
-    )
-    lines = running_cluster.run_command("report", "--format", "jsonl").splitlines()
-    return dict(collections.Counter(json.loads(line)["verdict"] for line in lines))
 
 
 def remove_builtin_proxies():

@@ -126,7 +126,6 @@ class DatabaseCluster(cluster.Cluster):
         self.case.settings.setdefault(
             "database.bin_directory", json.dumps(str(get_bin_directory()))
         )
-        self.case.settings.setdefault("replay.max_lanes", "2")
         if self.case.migration:
             self.case.environment["MIGRATION"] = self.case.migration
             command = [

@@ -24,9 +24,10 @@ import sys
 import tempfile
 import threading
 import time
+import tomllib
 from pathlib import Path
 
-from case_support import exit_with_summary, write_fixed_key
+from case_support import SETTING_OVERRIDES, exit_with_summary, write_fixed_key
 
 SYSTEM_PYTHON = os.path.realpath(shutil.which("python3", path=os.defpath))
 IS_CONTROL = "--control" in sys.argv
@@ -203,6 +204,8 @@ class Deployment(contextlib.ExitStack):
                 }
             )
         self.settings.update(settings or {})
+        for key, value in SETTING_OVERRIDES.items():
+            self.settings[key] = tomllib.loads(f"value = {value}")["value"]
 
     def get_port(self, name):
         first_port, last_port = map(

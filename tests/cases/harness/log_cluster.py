@@ -20,7 +20,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from case_support import exit_with_summary, write_fixed_key
+from case_support import SETTING_OVERRIDES, exit_with_summary, write_fixed_key
 
 BINARY = Path(os.environ.get("SHADOWTEE", "target/release/shadowtee")).resolve()
 SYSTEM_PYTHON = os.path.realpath(shutil.which("python3", path=os.defpath))
@@ -149,7 +149,7 @@ class Cluster:
                     "service.v1.port": SERVICE_PORT,
                 }
             )
-        self.settings.update(settings or {})
+        self.settings.update((settings or {}) | SETTING_OVERRIDES)
         self.run_command("init", ".", must_succeed=True)
         write_fixed_key(self.directory)
         (self.directory / "policy.toml").write_text(POLICY)

@@ -56,15 +56,13 @@ def connect_redis(**options):
 
 
 def create_producer(**settings):
-    """Return a confluent-kafka producer. Production's publishes to librdkafka's own mock
-    cluster."""
+    """Return a confluent-kafka producer. Production's publishes to PRODUCTION_KAFKA_ADDRESS, or
+    to a mock cluster of its own."""
     from confluent_kafka import Producer
 
-    target = (
-        {"bootstrap.servers": KAFKA_ADDRESS}
-        if "SERVICE_VERSION" in os.environ
-        else {"test.mock.num.brokers": 1}
-    )
+    is_sandboxed = "SERVICE_VERSION" in os.environ
+    address = KAFKA_ADDRESS if is_sandboxed else os.environ.get("PRODUCTION_KAFKA_ADDRESS")
+    target = {"bootstrap.servers": address} if address else {"test.mock.num.brokers": 1}
     return Producer(
         {
             **target,

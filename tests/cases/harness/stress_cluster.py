@@ -11,7 +11,7 @@ import sys
 import tempfile
 import time
 
-from case_support import exit_with_summary, write_fixed_key
+from case_support import SETTING_OVERRIDES, exit_with_summary, write_fixed_key
 
 SHADOWTEE = os.path.abspath(shutil.which(os.environ["SHADOWTEE"]))
 DIRECTORY = tempfile.mkdtemp()
@@ -72,11 +72,12 @@ def configure_cluster(
     log_nodes = "\n".join(
         f'log-{index} = {{ address = "127.0.0.1:{PORT + 2 + index}" }}' for index in (1, 2, 3)
     )
+    settings = {"replay.candidate": '"v2"', "replay.control": '"v1"'} | SETTING_OVERRIDES
     write_file(
         "shadowtee.toml",
-        f"""capture.session_key = {{ header = "x-customer-id" }}
+        "".join(f"{key} = {value}\n" for key, value in settings.items())
+        + f"""capture.session_key = {{ header = "x-customer-id" }}
 gateway.edge = {{ listen = "127.0.0.1:{PORT}", upstream = "http://127.0.0.1:{PORT + 1}", agent = "local" }}
-replay = {{ candidate = "v2", control = "v1" }}
 agent.local.idle_priority = false
 controller.controller-1.address = "127.0.0.1:{PORT + 2}"
 [worker.worker-1]

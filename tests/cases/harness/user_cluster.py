@@ -1,4 +1,4 @@
-"""Extends cluster.py for `user`: two lanes, and checks that end the script."""
+"""Extends cluster.py for `user`: a change log, and checks that end the script."""
 
 import collections
 import subprocess
@@ -16,7 +16,6 @@ def exit_with_result(expected, actual):
 
 
 class UserCluster(cluster.Cluster):
-    default_settings = cluster.DEFAULT_SETTINGS | {"replay.max_lanes": "2"}
     server_arguments = cluster.LOGICAL_WAL_ARGUMENTS
 
     def run_gate(self):

@@ -38,7 +38,10 @@ def get_order(request):
 
 def test_case(cluster):
     process = cluster.start_process(
-        [cluster.binary, "setup"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        [cluster.binary, "setup", "--no-trial"],
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
     )
     wait_until(lambda: is_listening(cluster.ports["gateway"]), "the gateway")
     time.sleep(3)

@@ -8,7 +8,7 @@ affect masking behaves alike.
 Expected: "policy.toml takes effect with `shadowtee apply`, a new snapshot and a new run".
 Production's own version matches all 20 signed webhooks.
 Actual: the new run still has the first text of the policy, so the service rejects every
-webhook. Without a control these are 20 false mismatches; with one, 20 inconclusive verdicts.
+webhook. These are 20 inconclusive verdicts.
 Restarts do not help: only a change of the fingerprint does.
 
 Cause: `apply_settings` (crates/controller/src/state/settings.rs:41-50) stores a policy's text
@@ -43,7 +43,7 @@ def check_signature_settings():
         (deployment.directory / "policy.toml").write_text(POLICY)
         print(deployment.run_command("apply").stdout.strip())
         time.sleep(3)
-        deployment.run_command("run", "start", "--no-control")
+        deployment.run_command("run", "start")
         for order_id in range(20):
             body = {"order_id": order_id}
             signature = hmac.new(
@@ -57,13 +57,8 @@ def check_signature_settings():
             ):
                 raise HarnessError("production rejects the webhook")
         deployment.run_command("run", "stop", "--wait")
-        deployment.run_command("run", "start", "--range-of", "1", "--wait")
-        verdict_counts = [deployment.count_verdicts(run_id) for run_id in (1, 2)]
-        return (
-            verdict_counts == [{"match": 20}] * 2,
-            "20 matches without and with a control",
-            f"{verdict_counts[0]} without a control, {verdict_counts[1]} with one",
-        )
+        verdict_counts = deployment.count_verdicts(1)
+        return verdict_counts == {"match": 20}, "20 matches", verdict_counts
 
 
 run_check(check_signature_settings)

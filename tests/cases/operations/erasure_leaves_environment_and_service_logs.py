@@ -59,8 +59,9 @@ def check_erasure():
             for name in deployment.list_names(role):
                 deployment.stop_node(name)
                 deployment.start_node(role, name)
-                if role in ("log", "controller"):
-                    deployment.wait_until_ready(role, name)
+        for role in ("log", "controller"):
+            for name in deployment.list_names(role):
+                deployment.wait_until_ready(role, name)
         (deployment.directory / "policy.toml").write_text(ITEM_POLICY)
         deployment.run_command("apply")
         deployment.run_command("run", "delete", 1)

@@ -15,6 +15,7 @@ import os
 import subprocess
 import sys
 import tempfile
+import tomllib
 from pathlib import Path
 
 from case_support import exit_with_summary
@@ -74,7 +75,10 @@ def is_drafted(directory, name, operation, selector):
     command = [BINARY, "policy", "suggest", "--openapi", path]
     draft = subprocess.check_output(command, cwd=directory, text=True)
     route = "POST /v2/carts" if has_server else "POST /carts"
-    return f'[inbound."{route}"]\nkeep = [\n    "{selector}"' in draft
+    policy = tomllib.loads(draft)
+    decisions = [item for item in policy.get("decision", {}).values() if item["action"] == "keep"]
+    selectors = [name for item in decisions for name in item.get("inbound", {}).get(route, [])]
+    return selector in selectors + policy.get("inbound", {}).get(route, {}).get("keep", [])
 
 
 with tempfile.TemporaryDirectory() as directory:

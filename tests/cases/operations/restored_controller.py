@@ -20,7 +20,7 @@ Actual:
     default      The new run gets the ID 2 again, which the log silently refuses to open. `run
     start --wait` never returns, and
                  the controller appends about 30 entries a second to every shard.
-    --policy     The run starts. Without a control, production's own version gets a mismatch for
+    --policy     The run starts. Production's own version differs from
     each capture of the second policy.
     --empty      "the masking key or policy changed within the range", which is false. No saved
     capture can be replayed again.
@@ -94,7 +94,6 @@ def check_restore():
                 start_time,
                 "--to",
                 end_time,
-                "--no-control",
                 "--wait",
                 is_checked=False,
                 timeout_seconds=60,

@@ -24,8 +24,9 @@ def check_run():
         deployment.run_command("run", "stop", "--wait")
         copy_stopped_log(deployment, "backup", "unused" if IS_CONTROL else "data/log")
         time.sleep(20)
-        pending_count = deployment.read_json("report")["ledger"]["pending"]
-        return pending_count == 0, "0 pending requests", pending_count
+        ledger = deployment.read_json("report")["ledger"]
+        actual = (ledger["pending"], ledger["compared"] + ledger["dropped"].get("log_lost", 0))
+        return actual == (0, 5), "0 pending requests, and 5 compared or lost", ledger
 
 
 run_check(check_run)

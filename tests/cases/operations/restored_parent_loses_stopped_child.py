@@ -38,6 +38,11 @@ def check_restore(cluster):
         for name in names:
             cluster.start_node(name)
         time.sleep(10)
+        # The new processes have restart markers, and must still wait for the child.
+        for name in PARENT_NAMES if names == PARENT_NAMES else []:
+            cluster.stop_node(name)
+            cluster.start_node(name)
+            time.sleep(2)
     capture_count = len(cluster.export_request_ids(timeout_seconds=45)[1])
     return capture_count > 0, f"expected the captures of shard 1; actual {capture_count}"
 

@@ -64,13 +64,11 @@ def test_case(cluster):
     for _ in range(12):
         cluster.send_request("order", "POST", "/orders", {})
     cluster.run_command("run", "stop", "--wait")
-    verdicts = {"control": count_verdicts(cluster)}
-    cluster.run_command("run", "start", "--range-of", "2", "--no-control", "--wait")
-    verdicts["no_control"] = count_verdicts(cluster)
+    verdicts = count_verdicts(cluster)
     log_paths = cluster.directory.glob("data/worker/*/logs/run-2-*")
     log_names = [path.name for path in log_paths if CLEAR_VALUE in path.read_text()]
     exit_with_summary(
-        not log_names and all("mismatch" not in counts for counts in verdicts.values()),
+        not log_names and "mismatch" not in verdicts,
         f"expected no mismatch and no clear value; actual: {verdicts}, clear value in {log_names}",
     )
 

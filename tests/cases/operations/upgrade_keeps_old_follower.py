@@ -54,7 +54,8 @@ def check_upgrade():
         ]:
             deployment.stop_node(name)
             deployment.start_node(role, name)
-            if role in ("log", "controller"):
+        for role in ("log", "controller"):
+            for name in deployment.list_names(role):
                 deployment.wait_until_ready(role, name)
         deployment.wait_until_healthy()
         time.sleep(15)

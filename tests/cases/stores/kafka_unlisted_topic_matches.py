@@ -2,7 +2,7 @@
 
 Trigger, one route each: the service looks its topic up in the list of all topics, which the sink
 leaves empty; it names partition 2 of production's 4, and the sink has 1 by default. v2 has a wrong
-total in every message.
+total in every message. Production's cluster is librdkafka's mock, which `source_url` names.
 --control: the service asks for its topic by name, and `partition_count` is 4.
 """
 
@@ -12,11 +12,24 @@ import json
 from cluster import IS_CONTROL, send_request
 from store_fixture import IS_REGRESSED, IS_SERVICE, create_case, create_producer, run_case
 
+
+def start_production_cluster():
+    """Return the client that owns the cluster, and its address. Each topic has 4 partitions."""
+    owner = create_producer()
+    for topic in ("orders", "refunds"):
+        (broker,) = owner.list_topics(topic).brokers.values()
+    return owner, f"{broker.host}:{broker.port}"
+
+
+cluster_owner, source_address = (None, "") if IS_SERVICE else start_production_cluster()
 case = create_case(
     'inbound."POST /orders".keep = ["request.total"]\n'
     'inbound."POST /refunds".keep = ["request.total"]',
     has_kafka=True,
-    settings={"egress.kafka.bus.partition_count": "4"} if IS_CONTROL else {},
+    settings={"egress.kafka.bus.partition_count": "4"}
+    if IS_CONTROL
+    else {"egress.kafka.bus.source_url": f'"kafka://{source_address}"'},
+    production_environment={"PRODUCTION_KAFKA_ADDRESS": source_address},
 )
 producer = create_producer() if IS_SERVICE else None
 

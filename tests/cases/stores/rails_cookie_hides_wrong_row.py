@@ -3,7 +3,6 @@ writes it to a row.
 
 Trigger: the database has a change log. v2 stores a tenfold discount in the cookie, and the next
 request inserts it into `orders`.
---control: `replay.max_lanes = 0`, so that a session replay decides.
 """
 
 import base64
@@ -14,7 +13,6 @@ from urllib.parse import quote, unquote
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from cluster import IS_CONTROL
 from store_fixture import IS_REGRESSED, count_outcomes, create_case, run_case
 from user_cluster import HarnessError, exit_with_result
 
@@ -22,7 +20,6 @@ COOKIE, PRODUCTION_SECRET, SESSION_COUNT = "_shop_session", "0123456789abcdef" *
 case = create_case(
     "",
     schema="CREATE TABLE orders (id serial PRIMARY KEY, cart_id int, discount_cents int);",
-    settings={"replay.max_lanes": "0" if IS_CONTROL else "2"},
     production_environment={"SECRET_KEY_BASE": PRODUCTION_SECRET},
 )
 

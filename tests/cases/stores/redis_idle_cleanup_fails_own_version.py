@@ -1,4 +1,4 @@
-"""TOKEN-2: a Redis cleanup job that finds nothing makes production's own version fail without a control.
+"""TOKEN-2: a Redis cleanup job that finds nothing makes production's own version fail.
 
 Trigger: every 0.5 s, a thread trims a missing sorted set with ZREMRANGEBYSCORE up to the current time.
 --control: the job is not started.
@@ -8,7 +8,6 @@ import threading
 import time
 
 from cluster import IS_CONTROL
-from cluster_fixture import replay_without_control
 from store_fixture import IS_SERVICE, connect_redis, count_outcomes, create_case, run_case
 from user_cluster import exit_with_result
 
@@ -46,8 +45,7 @@ def test_case(cluster):
         cluster.send_request("cart", "GET", f"/carts/{100 + index}")
         time.sleep(0.05)
     actual = [count_outcomes(cluster.replay_traffic("v1")), cluster.run_gate()]
-    actual += [replay_without_control(cluster), cluster.run_gate()]
-    exit_with_result([{"match": REQUEST_COUNT}, 0] * 2, actual)
+    exit_with_result([{"match": REQUEST_COUNT}, 0], actual)
 
 
 run_case(case, test_case)

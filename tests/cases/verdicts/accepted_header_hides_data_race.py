@@ -7,10 +7,6 @@ Expected: a concurrency regression, and `report --check` exits with 1, as it doe
 header.
 Actual: no request is counted as unreproduced, and `report --check` exits with 0. The same
 happens with --accept-later, which adds a rule with `kind` after the run.
-Cause: crates/replay/src/partition/triage.rs:320-325 counts a request as unreproduced only if
-its verdict is a match without any listed difference. An accepted difference is listed, so a
-route that has one in each response is never tested.
-
 --control: the candidate has production's header.
 """
 

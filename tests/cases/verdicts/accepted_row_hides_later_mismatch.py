@@ -5,12 +5,6 @@ covers `audits insert`. Later in the session, POST /complaints refunds 5000 inst
 another service has marked the order as late since the snapshot.
 Expected: POST /complaints is a mismatch in refunds.amount, as it is without the audit row.
 Actual: every request is a match, and `report --check` exits with 0.
-Cause: the accepted row sets `has_unpatched_rows`
-(crates/replay/src/partition/reexecution.rs:242), so the lane's mismatch, on production's exact
-state, needs a session replay (triage.rs:158). That lacks the other service's write, both sides
-skip the refund, and `(_, Match) => true` (triage.rs:231) lets this match replace the mismatch.
-Production's own refund row is never consulted.
-
 --control: the candidate inserts no audit row.
 """
 

@@ -5,8 +5,6 @@ Trigger:  An order stores the current fee, calls the provider, and stores the fe
           changes it before the request.
 Expected: The order is a `match`.
 Actual:   It is `state`.
-Cause:    A lane executes the whole request on one of production's states
-          (crates/replay/src/exclusive/state_search.rs), and each state has only one of the fees.
 """
 
 import time

@@ -1,11 +1,11 @@
-"""TALLY-3: without a control, production's own version mismatches if a repeated call was dropped.
+"""TALLY-3: production's own version mismatches if a repeated call was dropped.
 
 Trigger:  The service polls a provider's export twice. The first answer is 202. The second exceeds
           `max_body_bytes`, so its copy is dropped. `--control` makes the second answer small.
 Expected: No mismatch: "a dropped call gives `incomplete_recording`".
 Actual:   Every request is a `mismatch`, with a `repeated` call.
 Cause:    `Round::has_unrecorded_call` (crates/diff/src/reexecution.rs) rules out a dropped recording
-          for the repeat of any call with a status below 400, even a `GET`.
+          for the repeat of any call with a status below 400, even a `GET`. A run needed no control.
 """
 
 import json
@@ -41,7 +41,7 @@ def get_statement(request):
 
 
 def test_case(cluster):
-    cluster.start_run("--no-control", "--candidate", "v1")
+    cluster.start_run("--candidate", "v1")
     for statement_id in range(1000, 1010):
         cluster.send_request("correct", "GET", f"/statements/{statement_id}")
     mismatch_count = cluster.finish_run()["correct"]["mismatch"]

@@ -5,8 +5,6 @@ Trigger: `POST /signup` stores a salted PBKDF2 hash in Django's format. The cand
 password twice. The user then logs in; neither request has a session key yet.
 Expected: the gate fails.
 Actual: every signup and login matches, and the gate passes.
-Cause: the salted hash is noise, so only its format is compared. The login is another session, and
-in a lane it reads production's row, which has the constant of `redact_as`.
 --control: the hash has a constant salt.
 """
 

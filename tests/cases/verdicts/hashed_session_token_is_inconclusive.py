@@ -1,12 +1,10 @@
-"""B5: no lane reproduces a request whose session token is stored as a hash.
+"""B5: no state reproduces a request whose session token is stored as a hash.
 
 Trigger:  A login stores the SHA-256 of its token. The session then reads a fee that staff changed
-          after the snapshot, which only a lane has. The candidate is production's version.
+          after the snapshot, which only the change log has. The candidate is production's version.
           `--control` stores the token itself.
 Expected: Each quote is a `match`.
 Actual:   They are inconclusive.
-Cause:    The hash of the masked token is not the masked hash, so a lane answers 401. The session
-          replay has its own login, but not the staff's write.
 """
 
 import hashlib

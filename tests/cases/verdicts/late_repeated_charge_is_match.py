@@ -5,11 +5,6 @@ s later, well within the default `call_window` of 5 s. The call carries the requ
 Expected: mismatch, `repeated`.
 Actual: every request is a match, and `report --check` exits with 0. (From 24 such requests on a
 route, the gate reports a concurrency regression instead, and the verdicts stay `match`.)
-Cause: the concurrent replay sees the second call and makes the request a suspect. But
-`plan_first_wait` (crates/replay/src/partition/triage.rs:126-147) takes the lateness only from
-contentions, which are unowned effects. An owned late call has none, so the round ends after 0
-or 250 ms, before the timer, and one clean round is a match (diff/src/decision.rs:85).
-
 --control makes the second charge before the response.
 """
 

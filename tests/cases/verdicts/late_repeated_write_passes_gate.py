@@ -7,12 +7,6 @@ Expected: a mismatch, or else `unowned_rows`: docs/replay.md says that such an e
 without an owner. It fails the gate."
 Actual: every request is a match, the report has no uncompared effect, and `report --check`
 exits with 0.
-Cause: the contenders are the requests that were in flight when the timer fired, not its owner
-(crates/replay/src/concurrent/pool.rs: 351-387). Each is executed alone and matches.
-`settle_reexecuted` (partition/triage.rs:298-299) then marks the unpaired transaction as
-explained only because the contender wrote to the same table, without checking that it had any
-difference.
-
 --control writes the second decrement to another table.
 """
 

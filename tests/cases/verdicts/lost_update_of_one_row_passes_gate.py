@@ -22,7 +22,6 @@ case = DatabaseCase(
 [table.dishes]
 keep = ["id", "stock"]
 """,
-    settings={"replay.reorder_window": '"60s"'},
 )
 
 

@@ -26,7 +26,6 @@ keep = ["request.dish_id"]
 [table.dishes]
 keep = ["id", "stock"]
 """,
-    settings={"replay.reorder_window": '"60s"'},
 )
 
 

@@ -5,9 +5,6 @@ Trigger:  A run with a control, and no fault. Checkouts overlap, and every fifth
           the request's `baggage`. `--control` has no checkout with a total of 0.
 Expected: The gate fails with 6 calls as `unowned_call` (GATE-2).
 Actual:   Every request matches, the report has no uncompared effect, and the gate passes.
-Cause:    `EffectRecorder::answer_call` (crates/replay/src/instance/recorder.rs) discards the context
-          of a call whose request is closed. In `settle_reexecuted` (partition/precedence.rs), any
-          checkout in flight then explains it as `is_own_surplus`, by `has_conditional_effect`.
 """
 
 import json

@@ -5,9 +5,6 @@ Trigger:  No change log. One session marks the restaurant as busy, for which the
           `--control` omits the carts.
 Expected: No wrong quote is a `match`.
 Actual:   They are matches.
-Cause:    The session replay lacks the other session's write, and is clean. After the session's own
-          write, `settle_reexecuted` (crates/replay/src/partition/precedence.rs) takes the
-          concurrent replay's difference for a race with that write's late work.
 """
 
 from node_cluster import IS_CONTROL_RUN, Case

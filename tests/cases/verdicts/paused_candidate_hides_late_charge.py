@@ -5,8 +5,6 @@ Trigger:  A run with a control, and the default `call_window`. The candidate cha
           `--control` sends no signal.
 Expected: No match, and the gate fails.
 Actual:   The request matches, and the gate passes.
-Cause:    `Environment::close_requests` (crates/replay/src/concurrent/mod.rs) extends `call_window`
-          only for a stalled interceptor (RECORD-7), not for a stopped service.
 """
 
 import contextlib

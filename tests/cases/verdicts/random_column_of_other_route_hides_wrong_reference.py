@@ -8,11 +8,6 @@ Expected: mismatch. docs/comparison.md measures noise "for each route", and loos
 only for that route's requests.
 Actual: once POST /orders has been measured, every POST /cancel is a match, and `report --check`
 exits with 0.
-Cause: crates/diff/src/profile/mod.rs:144 also records each variation under the empty route,
-with which the concurrent replay pairs all transactions (screening.rs:309,336). A random field
-sets no `has_derived_value` (profile/noise.rs:93), so without lanes the match is never executed
-again (replay/src/partition/triage.rs:96-99). With lanes, the first 256 and then 1% are.
-
 --control: POST /orders writes a constant UUID.
 """
 

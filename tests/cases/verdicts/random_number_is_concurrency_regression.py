@@ -4,13 +4,6 @@ Trigger: the candidate is production's version, and requests are sent one at a t
 responses has an ETA of 30 + randint(-5, 5).
 Expected: no concurrency regression, and `report --check` exits with 0.
 Actual: a "concurrency regression" of about 40 against 0, and `report --check` exits with 1.
-Cause (inferred from the rate, 1/11 * 10/11 of the requests): when the control draws
-production's value by chance, `has_varied` is false (crates/diff/src/profile/noise.rs:108-130),
-and with more than 8 values the field is no `is_choice` (format.rs:85-88), so the candidate must
-have that value too. The control is never held to this against production
-(noise.rs:32-37), so only the candidate can be the lone side (screening.rs:59-69), and the sign
-test is not a fair coin.
-
 --control returns a constant.
 """
 

@@ -7,14 +7,6 @@ random jitter.
   minutes  Up to five minutes of jitter.
 Expected: no mismatch and no concurrency regression, since the control's own executions differ
 as much.
-Actual: most `hour` requests are mismatches. `minutes` has a "concurrency regression", with
-about 50 against 0.
-Causes: crates/diff/src/profile/noise.rs:128 requires a time to be within `clock_tolerance` of
-the control's even in a field that is measured as random. The sign test is one-sided by
-construction in such a field: screening.rs:59-69 can name the control only if
-`candidate_from_production` exists, which screening.rs:138-145 omits for known noise, and noise
-is excused against production more readily (noise.rs:26-49) than between the sides.
-
 --control has at most 30 s of jitter.
 """
 

@@ -5,9 +5,6 @@ Trigger:  No change log. The candidate decrements an item's stock again 2 s afte
           write before the response.
 Expected: No wrong checkout is a `match`, and the gate fails.
 Actual:   They are matches, and the gate passes.
-Cause:    The write shares no rare value with its request, so the slow checkouts are its contenders.
-          Their route writes only in some states, so `settle_reexecuted`
-          (crates/replay/src/partition/precedence.rs) counts it as a race, which takes 24 requests.
 """
 
 import os

@@ -3,8 +3,7 @@ look like Unix times.
 
 Trigger: the schema has 62 sequences, so the last one's shadow range starts near 1,787,000,000,
 which is within 400 days of January 2027. The candidate swaps pickup_id and dropoff_id.
-Production has PostgreSQL's default wal_level = replica, so there are no lanes. (A lane finds
-it, because its clock stands still.)
+Production has PostgreSQL's default wal_level = replica, so there is no change log.
 Expected: mismatch ("a wrong reference is a difference").
 Actual: every request is a match, and `report --check` exits with 0.
 Cause: crates/diff/src/timestamp.rs:80-85 takes any 10-digit number within 400 days of the

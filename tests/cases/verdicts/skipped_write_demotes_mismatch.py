@@ -1,11 +1,9 @@
-"""WORKLOAD-3: after a session's write was over budget, its clear regression is no `mismatch`.
+"""WORKLOAD-3: after a session's write has fallen behind, its clear regression is no `mismatch`.
 
 Trigger:  A live run. An order's row differs, and the sandboxes take more than half of `max_lag` to
-          answer it, so it is `budget`. The session then gets a quote that is wrong because of a
+          answer it, so it falls behind. The session then gets a quote that is wrong because of a
           write of staff, and does not depend on that row. `--control` answers the order at once.
-Expected: The quote is a `mismatch`, as its lane shows.
-Actual:   It is `budget`.
-Cause:    The lane lacks the skipped write, and a session replay lacks the staff's.
+Expected: The quote is a `mismatch`.
 """
 
 import contextlib
@@ -55,7 +53,6 @@ def get_quote(request):
 def test_case(cluster):
     cluster.start_run()
     cluster.execute_sql("UPDATE restaurants SET is_busy = true")
-    # The verification of this match starts a lane.
     cluster.send_request("menu", "GET", "/menu")
     cluster.send_request("order", "POST", "/orders", session="user")
     # On an overloaded host, `max_lag` can shed a request, which then gets no verdict.

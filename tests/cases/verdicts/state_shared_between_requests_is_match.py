@@ -10,16 +10,6 @@ any concurrency.
 Only the rows show it. The requests are sent one at a time. Each route's first request is
 correct.
 Expected: no match for the others, and `report --check` exits with 1.
-Actual: all of them match, the report has no difference, no uncompared effect and no concurrency
-regression, and `report --check` exits with 0, however many requests there are. (Without lanes,
-at wal_level = replica, 12 of 60 matched and the gate failed.)
-Cause: the first three rounds in a lane show the wrong row. The fourth restarts both services
-(crates/diff/src/decision.rs:93, 127-136), the first request of a new process is correct, and
-one clean round is a match (decision.rs:85). The unpaired transaction of the concurrent replay
-is then marked as explained because the round wrote to the same table
-(replay/src/partition/triage.rs:298-299). It is not counted as unreproduced, because
-`find_lone_side` sees no rows (triage.rs:321-324).
-
 --control has the same wrong values without state: a constant amount and an additional item.
 """
 

@@ -4,8 +4,6 @@ Trigger:  No change log. A refund adds its fee to a total 2 s after the response
           adds a wrong fee. Later refunds have no fee. `--control` keys the total by the order's ID.
 Expected: No wrong refund is a `match`.
 Actual:   They are matches. The gate fails for `unowned_rows`.
-Cause:    Without a shared value, `find_contenders` (crates/replay/src/concurrent/windows.rs) takes
-          the requests in progress, or else the route's newest one.
 """
 
 import os

@@ -1,7 +1,7 @@
-"""M5: a regression that only a lane shows is a `match` after its route's first 256 matches.
+"""M5: a regression that only production's state shows is a `match` after its route's first 256 matches.
 
 Trigger:  After 400 quotes, staff mark the restaurant as busy, for which the candidate's quote is
-          wrong. The concurrent replay lacks that write. `--control` omits the 400 quotes.
+          wrong. The snapshot lacks that write. `--control` omits the 400 quotes.
 Expected: No wrong quote is a `match`.
 Actual:   They are matches, except for those that are sampled.
 Cause:    `select_for_verification` (crates/replay/src/routes.rs) then selects one match each second

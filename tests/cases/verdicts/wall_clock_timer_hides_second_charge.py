@@ -6,9 +6,6 @@ Trigger:  Default `call_window` (5 s), and no fault. The candidate charges again
           `--control` schedules the charge on the monotonic clock.
 Expected: 12 mismatches: work within `call_window` after the response belongs to its request.
 Actual:   12 matches, and the gate passes, in the live run and in a replay of its range.
-Cause:    `Environment::advance_clock` (crates/replay/src/concurrent/mod.rs) stops the virtual clock
-          `MAX_CLOCK_LEAD` (1 s) after the newest request. `run_maintenance` releases it only while
-          a request is in flight, not while one's `call_window` is open. So the timer never fires.
 """
 
 import sched

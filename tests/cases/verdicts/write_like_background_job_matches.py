@@ -5,8 +5,6 @@ Trigger:  A job of every version increments `counters.value` of one row. Each or
           column.
 Expected: No wrong order is a `match`, and the gate fails.
 Actual:   They are matches, and the gate passes.
-Cause:    `BackgroundJobs` (crates/replay/src/background.rs) knows a job by its table, operation and
-          columns, and an execution alone omits every such transaction.
 """
 
 import contextlib
@@ -66,7 +64,7 @@ def test_case(cluster):
         return "has a background job" in cluster.read_node_output("worker", "worker-1")
 
     cluster.start_run()
-    # If lanes have not found the job by then, the orders' own rounds look for it.
+    # If no execution has found the job by then, the orders' own rounds look for it.
     with contextlib.suppress(HarnessError):
         wait_until(has_found_job, "the worker to find the job", interval_seconds=0.5)
     for counter_id in range(2, 7):

@@ -5,10 +5,6 @@ Trigger:  A run with a control, default `call_window`, and no fault. 60 checkout
           amount. `--control` captures with `PUT`, which no request uses within its `call_window`.
 Expected: The gate fails with `unowned_call` (GATE-2).
 Actual:   Every request matches, no effect or race is counted, and the gate passes.
-Cause:    The sides' captures are unpaired opposites. In `settle_reexecuted`
-          (crates/replay/src/partition/precedence.rs), any contender with `has_target` explains
-          them. `list_targets` (routes.rs) reduces a call to its method and host, so another
-          checkout's authorization does, although the capture names a closed request.
 """
 
 import json

@@ -11,12 +11,6 @@ Trigger: the primary keys come from a sequence.
 Expected: mismatch ("The keys that the sides generate are mapped one to one, so a wrong
 reference is a difference").
 Actual: every request is a match, and `report --check` exits with 0.
-Cause: the key map is consulted only for values that differ.
-crates/diff/src/channel/rows/mod.rs:227-229 returns early for equal values, even if the map says
-that the control's N is the candidate's N+1, and walk.rs:108 does the same in messages. A lane
-gives both sides the same sequence values (replay/src/exclusive/lane.rs:432), so the wrong
-reference has exactly the control's number.
-
 --control makes the same wrong references while the rows keep the control's keys.
 """
 

@@ -8,7 +8,7 @@ use std::ops::DerefMut;
 use shadowtee_capture::{
     CaptureKind, DropReason, MonotonicTime, ShardId, ShardMap, Split, Timestamp,
 };
-use shadowtee_log::{RecordPosition, Stamp};
+use shadowtee_log::{RecordPosition, Stamp, iter_records};
 
 use crate::encoder::EncodeError;
 use crate::outbox::{Batch, Outbox};
@@ -120,6 +120,39 @@ impl<Region: DerefMut<Target = [u8]>> Outbox<Region, Accounts> {
         }
         self.commit();
         true
+    }
+
+    /// Undoes the splits of `parent` that are not in `kept_splits`, and commits. The queued records of
+    /// the removed shards go to `parent`, and the requests that they had settled count as `log_lost`.
+    pub fn remove_splits(&mut self, parent: ShardId, kept_splits: &[Split], now: MonotonicTime) {
+        let enqueued_counts = self.count_enqueued_requests();
+        let removed_shards = self.state.routing.remove_splits(parent, kept_splits);
+        let shard_indexes = removed_shards.iter().map(|shard| usize::from(shard.0));
+        for shard_index in shard_indexes.clone() {
+            let mut lost_count = enqueued_counts[shard_index];
+            while self.get_queued_bytes(shard_index) > 0 {
+                let batch = self.read_batch(shard_index, 0);
+                let mut end_sequence = batch.first_sequence;
+                for (position, record) in iter_records(&batch.records) {
+                    end_sequence += 1;
+                    lost_count -= u64::from(is_inbound(position));
+                    // `parent` has its own copy of a call without a slot.
+                    if position.slot.is_some() {
+                        self.redirect_record(parent, position, record);
+                    }
+                }
+                self.enqueue_records(batch.stamp, now, Timestamp(0));
+                self.acknowledge(shard_index, end_sequence);
+            }
+            if lost_count > 0 {
+                self.state.count_lost_requests(lost_count);
+                self.count_untraced_drop(parent);
+            }
+            self.state.untraced_drop_counts.remove(&shard_index);
+        }
+        let last_shard = self.state.routing.table.shards().last().unwrap_or(parent);
+        self.remove_queues(shard_indexes, usize::from(last_shard.0) + 1);
+        self.commit();
     }
 
     /// Removes the records that `shard` has settled before its `next_sequence`, and commits.

@@ -209,3 +209,36 @@ fn a_moved_request_is_counted_as_dropped_if_the_child_has_no_room() {
     assert_eq!(simulation.outbox.count_enqueued_requests().iter().sum::<u64>(), saved_count);
     assert_eq!(simulation.outbox.count_untraced_drops(ShardId(2)), dropped.total());
 }
+
+#[test]
+fn an_undone_split_returns_its_queued_requests_and_counts_its_saved_ones() {
+    let (mut simulation, parent, child) = (Simulation::new(0, 64), ShardId(0), ShardId(2));
+    simulation.split_shard();
+    (0..40).for_each(|_| simulation.drain_records());
+    simulation.flush_queues();
+    simulation.positions.clear();
+    (0..40).for_each(|_| simulation.drain_records());
+    let lost_count = simulation.shards[&child].inbound_count;
+    let request_count: u64 = simulation.outbox.count_enqueued_requests().iter().sum();
+    assert!(lost_count > 0 && simulation.outbox.get_queued_bytes(child.0.into()) > 0);
+
+    simulation.outbox.remove_splits(parent, &[], NOW);
+    let mut outbox = open_outbox(simulation.outbox.copy_region());
+    let dropped = outbox.state.build_counters(Default::default()).dropped;
+    assert_eq!((dropped.get(DropReason::LogLost), dropped.total()), (lost_count, lost_count));
+    let enqueued_counts = outbox.count_enqueued_requests();
+    assert_eq!(
+        (enqueued_counts.len(), enqueued_counts.iter().sum()),
+        (2, request_count - lost_count)
+    );
+    assert_eq!(outbox.count_untraced_drops(parent), 1);
+    let batch = outbox.build_batch(parent, usize::MAX, simulation.now);
+    let mut timestamps = Vec::from_iter(iter_records(&batch.records).map(|it| it.0.timestamp));
+    timestamps.sort();
+    let expected = (simulation.positions.iter())
+        .filter(|it| it.slot.is_none_or(|slot| SHARD_MAP.get_shard(slot) == parent));
+    assert_eq!(timestamps, Vec::from_iter(expected.map(|it| it.timestamp)));
+
+    assert!(outbox.add_split(Split { after: simulation.now, ..simulation.table.splits()[0] }));
+    assert_eq!(outbox.build_batch(child, 0, simulation.now).first_sequence, 0);
+}

@@ -8,7 +8,7 @@ use shadowtee_capture::{Capture, Headers};
 use shadowtee_config::ConfigError;
 use shadowtee_masking::{Action, Key, Masker, Policy};
 use shadowtee_snapshot::{mask_column_values, quote_identifier};
-use toml_edit::DocumentMut;
+use toml_edit::{DocumentMut, Item};
 
 use super::InputField;
 use super::candidates::{get_direction, is_input};
@@ -24,9 +24,25 @@ pub fn keep_fields<'a>(
 ) {
     for InputField { section, selector } in fields {
         let keys = toml_edit::Key::parse(section).unwrap_or_default();
-        let table = get_table(document, &Vec::from_iter(keys.iter().map(toml_edit::Key::get)));
+        let keys = Vec::from_iter(keys.iter().map(toml_edit::Key::get));
+        remove_from_decisions(document, &keys, selector);
+        let table = get_table(document, &keys);
         remove_from_list(table, "tokenize", selector);
         append_to_list(table, "keep", selector, comment);
+    }
+}
+
+/// Removes `selector` from the list that each decision has for the section at `keys`.
+fn remove_from_decisions(document: &mut DocumentMut, keys: &[&str], selector: &str) {
+    let Some(decisions) = document.get_mut("decision").and_then(Item::as_table_like_mut) else {
+        return;
+    };
+    for (_, decision) in decisions.iter_mut() {
+        let list =
+            keys.iter().try_fold(decision, |item, key| item.as_table_like_mut()?.get_mut(key));
+        if let Some(selectors) = list.and_then(Item::as_array_mut) {
+            selectors.retain(|value| value.as_str() != Some(selector));
+        }
     }
 }
 

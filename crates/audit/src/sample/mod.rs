@@ -18,19 +18,11 @@ pub struct Sample {
     pub(crate) exchange: Exchange,
 }
 
-impl Sample {
-    /// Converts a tee's `capture`, unless it lacks an oversized body.
-    pub fn from_capture(capture: RawCapture) -> Option<Self> {
+impl From<&RawCapture> for Sample {
+    fn from(capture: &RawCapture) -> Self {
         let is_inbound = matches!(capture.origin, RawOrigin::Inbound { .. });
         let direction = if is_inbound { Direction::Inbound } else { Direction::Outbound };
-        let sample = Self { direction, template: None, exchange: capture.exchange };
-        (!capture.is_oversized).then_some(sample)
-    }
-
-    /// Counts the bytes of the request's and the response's bodies.
-    pub fn count_body_bytes(&self) -> usize {
-        let response = self.exchange.outcome.received_response();
-        self.exchange.request.body.len() + response.map_or(0, |response| response.body.len())
+        Self { direction, template: None, exchange: capture.exchange.clone() }
     }
 }
 

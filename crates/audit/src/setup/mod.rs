@@ -9,41 +9,31 @@ use shadowtee_config::{Config, Origin};
 use shadowtee_masking::Direction;
 use toml_edit::{Array, DocumentMut, InlineTable, Value};
 
-use crate::Sample;
 use crate::editing::{append_to_list, get_table};
 use crate::suggest::{TenantHosts, find_jwt_algorithm, find_variable};
+use crate::{DatabaseSample, Sample};
 
 /// Adds what `config` lacks to its `document`, and returns one sentence for each addition or gap.
 pub fn complete_config(
     config: &Config,
     samples: &[Sample],
+    database: Option<&DatabaseSample>,
     document: &mut DocumentMut,
 ) -> Vec<String> {
     let mut notes = Vec::new();
-    if config.capture.session_key.is_none() {
-        notes.push(match session::choose_session_key(samples) {
-            Some(choice) => {
-                let key = InlineTable::from_iter([(choice.kind, Value::from(&choice.name))]);
-                let note = format!(
-                    "capture.session_key = {key}: {} sessions, in {:.0}% of the requests",
-                    choice.session_count,
-                    choice.coverage * 100.0
-                );
-                get_table(document, &["capture"])["session_key"] = toml_edit::value(key);
-                note
-            }
-            None => {
-                "No cookie, header or claim identifies a session, so each request is one".into()
-            }
-        });
+    if config.capture.session_key.is_empty() {
+        notes.extend(add_session_key(samples, document));
     }
     let declared =
         Vec::from_iter(config.egress.origins.iter().filter_map(|url| Origin::parse(url)));
     let is_new = |url: &String| Origin::parse(url).is_some_and(|it| !declared.contains(&it));
-    let tenant_hosts = TenantHosts::collect(samples);
+    let tenant_hosts = TenantHosts::collect(samples, database);
     notes.extend(tenant_hosts.list_patterns().map(|pattern| {
         format!("The hosts {pattern} look like customers', so egress.origins has only those that a service's environment names. Add each that is a provider's")
     }));
+    if let count @ 1.. = tenant_hosts.count_own_domains() {
+        notes.push(format!("{count} called hosts look like customers' own domains, so egress.origins has only those that a service's environment names. Add each that is a provider's"));
+    }
     for url in list_origins(config, samples, &tenant_hosts).into_iter().filter(is_new) {
         append_to_list(get_table(document, &["egress"]), "origins", &url, "");
         notes.push(format!("egress.origins has {url}"));
@@ -55,6 +45,29 @@ pub fn complete_config(
     if let Some(algorithm) = find_jwt_algorithm(samples).filter(|_| !has_jwt_key) {
         notes.push(add_jwt_key(config, &algorithm, document));
     }
+    notes
+}
+
+/// Sets `capture.session_key` in `document`, and returns one sentence for each of its sources.
+fn add_session_key(samples: &[Sample], document: &mut DocumentMut) -> Vec<String> {
+    let choices = session::choose_session_keys(samples);
+    let sources = Vec::from_iter(
+        choices.iter().map(|it| InlineTable::from_iter([(it.kind, Value::from(&it.name))])),
+    );
+    let notes = choices.iter().zip(&sources).map(|(choice, source)| {
+        let (count, percentage) = (choice.session_count, choice.coverage * 100.0);
+        format!("capture.session_key has {source}: {count} sessions, in {percentage:.0}% of the requests")
+    });
+    let notes = notes.collect();
+    get_table(document, &["capture"])["session_key"] = match &sources[..] {
+        [] => {
+            return vec![
+                "No cookie, header or claim identifies a session, so each request is one".into(),
+            ];
+        }
+        [source] => toml_edit::value(source.clone()),
+        _ => toml_edit::value(Array::from_iter(sources)),
+    };
     notes
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use shadowtee_capture::Exchange;
 use shadowtee_masking::{Direction, Key, Masker, Policy, split_name_words};
 
 use crate::Sample;
@@ -20,12 +21,15 @@ const MIN_COVERAGE: f64 = 0.1;
 /// A key whose coverage is at least this share of the best competes by its name.
 const COMPETITIVE_RATIO: f64 = 0.6;
 
+/// The limit of `capture.session_key`.
+const MAX_SOURCE_COUNT: usize = 8;
+
 pub struct Choice {
     /// `cookie`, `header` or `jwt_claim`.
     pub kind: &'static str,
     pub name: String,
     pub session_count: usize,
-    /// The share of the requests that have the key.
+    /// The share of the requests that have the key, and no earlier one.
     pub coverage: f64,
 }
 
@@ -44,35 +48,52 @@ fn rank_name(name: &str) -> Option<u8> {
     }
 }
 
-pub fn choose_session_key(samples: &[Sample]) -> Option<Choice> {
-    let mut masker = Masker::new(&Key::generate(), &Policy::default());
-    let inbound = samples.iter().filter(|sample| sample.direction == Direction::Inbound);
-    // For each kind and name: the number of requests with it, and its distinct values.
-    let mut keys = BTreeMap::<(&str, String), (usize, BTreeSet<String>)>::new();
-    for Sample { exchange, .. } in inbound.clone() {
-        let mut values = BTreeMap::new();
-        let leaves = masker.list_fields(Direction::Inbound, exchange).unwrap_or_default().leaves;
-        let headers = &exchange.request.headers;
-        let has_bearer = headers.get("authorization").is_some_and(|it| it.contains(&b'.'));
-        for leaf in leaves.into_iter().filter(|leaf| has_bearer && leaf.keys[0] == "claim") {
-            if let [_, name] = &leaf.raw_keys[..] {
-                values.insert(("jwt_claim", name.clone()), leaf.value);
-            }
-        }
-        for (name, value) in headers.iter() {
-            values.insert(("header", name.into()), String::from_utf8_lossy(value).into());
-        }
-        values.extend(
-            crate::sample::list_cookies(exchange)
-                .map(|(name, value)| (("cookie", name.to_owned()), value.to_owned())),
-        );
-        for (key, value) in values {
-            let (request_count, distinct_values) = keys.entry(key).or_default();
-            *request_count += 1;
-            distinct_values.insert(value);
+/// The value of each possible source in one exchange, by its kind and name.
+type SourceValues = BTreeMap<(&'static str, String), String>;
+
+fn list_sources(masker: &mut Masker, exchange: &Exchange) -> SourceValues {
+    let mut values = BTreeMap::new();
+    let leaves = masker.list_fields(Direction::Inbound, exchange).unwrap_or_default().leaves;
+    let headers = &exchange.request.headers;
+    let has_bearer = headers.get("authorization").is_some_and(|it| it.contains(&b'.'));
+    for leaf in leaves.into_iter().filter(|leaf| has_bearer && leaf.keys[0] == "claim") {
+        if let [_, name] = &leaf.raw_keys[..] {
+            values.insert(("jwt_claim", name.clone()), leaf.value);
         }
     }
-    let total_count = inbound.count() as f64;
+    for (name, value) in headers.iter() {
+        values.insert(("header", name.into()), String::from_utf8_lossy(value).into());
+    }
+    let cookies = crate::sample::list_cookies(exchange);
+    values.extend(cookies.map(|(name, value)| (("cookie", name.to_owned()), value.to_owned())));
+    values
+}
+
+/// Lists the best source, and then each best one for the requests that have no earlier source.
+pub fn choose_session_keys(samples: &[Sample]) -> Vec<Choice> {
+    let mut masker = Masker::new(&Key::generate(), &Policy::default());
+    let inbound = samples.iter().filter(|sample| sample.direction == Direction::Inbound);
+    let mut requests = Vec::from_iter(inbound.map(|it| list_sources(&mut masker, &it.exchange)));
+    let (total_count, mut choices) = (requests.len() as f64, Vec::new());
+    while let Some(choice) = choose_source(&requests, total_count) {
+        // After the first source, a constant would only merge the anonymous users.
+        if choices.len() == MAX_SOURCE_COUNT || (choice.session_count == 1 && !choices.is_empty()) {
+            break;
+        }
+        requests.retain(|values| !values.contains_key(&(choice.kind, choice.name.clone())));
+        choices.push(choice);
+    }
+    choices
+}
+
+fn choose_source(requests: &[SourceValues], total_count: f64) -> Option<Choice> {
+    // For each kind and name: the number of requests with it, and its distinct values.
+    let mut keys = BTreeMap::<(&str, String), (usize, BTreeSet<&String>)>::new();
+    for (key, value) in requests.iter().flatten() {
+        let (request_count, distinct_values) = keys.entry(key.clone()).or_default();
+        *request_count += 1;
+        distinct_values.insert(value);
+    }
     let ranked = keys.into_iter().filter_map(|((kind, name), (request_count, values))| {
         let (coverage, session_count) = (request_count as f64 / total_count, values.len());
         // Any cookie that differs between users will do, if none has a telling name.

@@ -5,14 +5,14 @@ use std::collections::BTreeSet;
 
 use heck::ToSnakeCase;
 use shadowtee_masking::{
-    Action, SafeKind, Sensitivity, classify_path, exceeds_degrees, find_safe_kind, fits_kind,
-    has_only_state_words, has_precise_number, has_sensitive_value, identifies_person,
-    is_common_name, is_label, is_plain_name, is_secret_name, is_uuid, split_name_words,
+    Action, SafeKind, Sensitivity, classify_path, find_safe_kind, has_only_state_words,
+    identifies_person, is_secret_name, split_name_words,
 };
 
-use crate::owners::{is_safe_in_owner, is_serial};
-use crate::sample::{ENUM_PLACEHOLDERS, TEXT_PLACEHOLDER};
-use crate::subject::{Subject, is_state_label};
+use super::identifiers::find_identifier_name;
+use super::value_summary::ValueSummary;
+use crate::owners::is_safe_in_owner;
+use crate::subject::Subject;
 
 const COORDINATE_WORDS: &[&str] =
     &["coordinates", "coords", "lat", "latitude", "latlng", "lng", "lon", "longitude"];
@@ -25,6 +25,15 @@ impl Suggestion {
     /// Whether the field is kept as an enum, by its type, its name or its values.
     pub fn is_enum(self) -> bool {
         self.0 == Action::Keep && self.1.contains("enum")
+    }
+
+    pub fn is_boolean(self) -> bool {
+        self.1.contains("boolean")
+    }
+
+    /// Whether the field is kept because of a key or a constraint of its table.
+    pub fn is_required(self) -> bool {
+        self == CONSTRAINED || self == FOREIGN_KEY
     }
 
     /// Whether a constraint or a join may still show that the field must be kept.
@@ -51,168 +60,28 @@ pub const REFERENCE: Suggestion =
 pub const USER_NAME: Suggestion = Suggestion(Action::Tokenize, "its values are like user names");
 pub const AMOUNT: Suggestion = Suggestion(Action::Keep, "amount");
 pub const MISFIT: Suggestion = Suggestion(Action::Tokenize, "its values do not fit its name");
-const UNKNOWN_SUBJECT: Suggestion = Suggestion(
+pub const UNKNOWN_SUBJECT: Suggestion = Suggestion(
     Action::Tokenize,
     "its subject is unknown: keep it if it says nothing about a person",
 );
+pub const CATALOG_NAME: Suggestion =
+    Suggestion(Action::Tokenize, "a word that names a catalog's row");
+pub const BOOLEAN: Suggestion = Suggestion(Action::Keep, "boolean");
+pub const CLEARED_BOOLEAN: Suggestion =
+    Suggestion(Action::Tokenize, "a boolean, which becomes false");
+pub const FOREIGN_KEY: Suggestion = Suggestion(Action::Keep, "foreign key");
+pub const CONSTRAINED: Suggestion = Suggestion(Action::Keep, "tokens violate its constraint");
+pub const GRAPHQL_DOCUMENT: Suggestion =
+    Suggestion(Action::Keep, "the names in a GraphQL document");
 const SPECIAL_BOOLEAN: Suggestion = Suggestion(Action::Redact, "special-category data");
+const SMALL_DOMAIN: Suggestion = Suggestion(
+    Action::Redact,
+    "special-category data with so few possible values that tokens can be guessed",
+);
 const FREE_TEXT: Suggestion = Suggestion(Action::Tokenize, "free text");
 
-/// A field with more distinct values than this is no enum.
-const MAX_ENUM_VALUE_COUNT: usize = 256;
-/// Past this many distinct values, those of an enum repeat.
-const MAX_UNREPEATED_VALUE_COUNT: usize = 32;
 /// A field such as `reason` needs this many values to show that it is not free text.
 const MIN_LABEL_SAMPLE_COUNT: usize = 8;
-/// A shorter word of an identifier is a prefix, or part of random text.
-const MIN_NAME_LENGTH: usize = 5;
-/// More labels than this that hardly repeat must be words, and not generated codes.
-const MAX_ARBITRARY_LABEL_COUNT: usize = 8;
-
-/// What the sampled values of a field have in common.
-#[derive(Default)]
-pub struct ValueSummary {
-    /// At most one more than an enum may have.
-    distinct_values: BTreeSet<String>,
-    /// The kind that the field's name promises, and that name.
-    promise: Option<(SafeKind, String)>,
-    /// How many of the values, other than placeholders for text, are not of that kind.
-    misfit_count: usize,
-    serial_count: usize,
-    has_precise_number: bool,
-    /// Whether some value is a number that is too large to be in degrees.
-    pub exceeds_degrees: bool,
-    value_count: usize,
-    placeholder_count: usize,
-    number_count: usize,
-    boolean_count: usize,
-    /// How many of the values are UUIDs or small integers, as generated keys are.
-    generated_key_count: usize,
-    /// How many of the values equal a redacted value of the same exchange.
-    pub secret_count: usize,
-    /// How many of the values are URLs of the service.
-    pub link_count: usize,
-    /// How many of the values have a word that can be a person's name.
-    name_count: usize,
-    /// Whether a schema lists its values.
-    pub has_enumeration: bool,
-    /// Whether some value or declared label is a state, and whether some is none.
-    has_state_label: bool,
-    has_other_label: bool,
-    has_sensitive_value: bool,
-    has_non_label: bool,
-    /// Whether some value is more than words and numbers that punctuation joins.
-    has_non_code: bool,
-    has_free_text: bool,
-    /// Whether some free text has no digit, and so is not a time.
-    has_prose: bool,
-}
-
-impl ValueSummary {
-    /// Starts the summary of the field at `keys`.
-    pub fn new(keys: &[String]) -> Self {
-        // Whatever is above the field can make it unsafe, but does not change its kind.
-        let name = keys.last().cloned().unwrap_or_default();
-        Self {
-            promise: find_safe_kind(&[&name], |_| true).map(|kind| (kind, name)),
-            ..Self::default()
-        }
-    }
-
-    pub fn add_value(&mut self, value: &str) {
-        if value.is_empty() {
-            return;
-        }
-        if self.distinct_values.len() <= MAX_ENUM_VALUE_COUNT {
-            self.distinct_values.insert(value.into());
-        }
-        let is_misfit = |(kind, name): &(SafeKind, String)| {
-            value != TEXT_PLACEHOLDER && !fits_kind(*kind, name, value)
-        };
-        self.misfit_count += usize::from(self.promise.as_ref().is_some_and(is_misfit));
-        self.serial_count += usize::from(is_serial(value));
-        self.has_precise_number |= has_precise_number(value);
-        self.exceeds_degrees |= exceeds_degrees(value);
-        self.value_count += 1;
-        self.placeholder_count += usize::from(value == TEXT_PLACEHOLDER);
-        self.number_count += usize::from(value.parse::<f64>().is_ok());
-        self.boolean_count += usize::from(matches!(value, "true" | "false"));
-        self.generated_key_count += usize::from(is_serial(value) || is_uuid(value));
-        self.has_enumeration |= ENUM_PLACEHOLDERS.contains(&value);
-        self.add_label(value);
-        self.has_sensitive_value |= has_sensitive_value(value);
-        self.name_count += usize::from(has_unknown_word(value));
-        self.has_non_label |= !is_label(value);
-        self.has_non_code |= !is_code(value);
-        let is_free_text = value.len() > 64 || value.trim().contains(' ') || !value.is_ascii();
-        self.has_free_text |= is_free_text;
-        self.has_prose |= is_free_text && !value.bytes().any(|byte| byte.is_ascii_digit());
-    }
-
-    /// Records a value, or a label that the schema allows.
-    pub fn add_label(&mut self, label: &str) {
-        if label != TEXT_PLACEHOLDER {
-            let is_state = is_state_label(label);
-            self.has_state_label |= is_state;
-            self.has_other_label |= !is_state;
-        }
-    }
-
-    pub fn count_distinct_values(&self) -> usize {
-        self.distinct_values.len()
-    }
-
-    /// Whether there are values, and each is a number, a time, or words as a program has them.
-    pub fn has_only_codes(&self) -> bool {
-        self.value_count > 0 && !self.has_non_code && !self.has_sensitive_value
-    }
-
-    /// Whether there are values, and each is a serial or a UUID.
-    pub fn has_only_generated_keys(&self) -> bool {
-        self.value_count > 0 && self.generated_key_count == self.value_count
-    }
-
-    /// Whether some value is a number.
-    pub fn has_numbers(&self) -> bool {
-        self.number_count > 0
-    }
-
-    /// Whether the identifier at `keys` is one that people choose, as a `user_id` of `ann.lee` is.
-    pub fn has_user_names(&self, keys: &[String]) -> bool {
-        self.name_count * 2 > self.value_count && identifies_person(keys)
-    }
-
-    /// Returns the distinct values other than numbers, unless they are too many for an enum.
-    pub fn list_labels(&self) -> BTreeSet<String> {
-        let is_label = |value: &&String| {
-            self.distinct_values.len() <= MAX_ENUM_VALUE_COUNT
-                && value.starts_with(|first: char| first.is_alphabetic() || first == '_')
-                && !["true", "false", TEXT_PLACEHOLDER].contains(&value.as_str())
-                && !ENUM_PLACEHOLDERS.contains(&value.as_str())
-        };
-        self.distinct_values.iter().filter(is_label).cloned().collect()
-    }
-
-    fn has_only_labels(&self) -> bool {
-        let distinct_count = self.distinct_values.len();
-        let has_only_words = !self.has_non_code && self.number_count == self.serial_count;
-        let max_unrepeated_count =
-            if has_only_words { MAX_UNREPEATED_VALUE_COUNT } else { MAX_ARBITRARY_LABEL_COUNT };
-        !self.has_non_label
-            && distinct_count <= MAX_ENUM_VALUE_COUNT
-            && (distinct_count <= max_unrepeated_count || distinct_count * 2 <= self.value_count)
-    }
-
-    /// Whether every value is a word of the vocabulary, or words such as `flat-rate`.
-    pub fn has_only_common_words(&self) -> bool {
-        self.distinct_values.len() <= MAX_ENUM_VALUE_COUNT
-            && self.distinct_values.iter().all(|value| {
-                value
-                    .split([',', '.', ':', '_', '-'])
-                    .all(|word| !word.contains(char::is_alphabetic) || is_common_name(word))
-            })
-    }
-}
 
 /// Keeps less in a route or table of addresses, credentials or diagnoses. `keys` has no root.
 pub fn restrict_by_owner(
@@ -268,34 +137,12 @@ pub fn restrict_by_subject(
     if is_restricted { UNKNOWN_SUBJECT } else { suggestion }
 }
 
-/// Whether `value` has a word that is neither a program's, nor random, nor a prefix as in `cus_7`.
-fn has_unknown_word(value: &str) -> bool {
-    let pieces = value.split(|symbol: char| !symbol.is_alphanumeric());
-    let mut words = pieces.filter(|piece| is_plain_name(piece)).flat_map(split_name_words);
-    value != TEXT_PLACEHOLDER
-        && !ENUM_PLACEHOLDERS.contains(&value)
-        && words.any(|word| word.len() >= MIN_NAME_LENGTH && !is_common_name(word))
-}
-
-/// Whether `value` is like `flat-rate`, `Read,Update` or `2.50`. A password mixes letters and digits.
-fn is_code(value: &str) -> bool {
-    let is_word = |word: &str| {
-        word.bytes().all(|byte| byte.is_ascii_digit())
-            || (word.bytes().all(|byte| byte.is_ascii_alphabetic()) && is_plain_name(word))
-    };
-    value.split([',', '.', ':', '_', '-']).all(is_word)
-        || (is_label(value) && value.starts_with(char::is_numeric) && value.contains(':'))
-}
-
 /// Suggests the action on a boolean at `keys`. It has no token, so it stays or becomes false.
 pub fn classify_boolean(keys: &[String]) -> Suggestion {
     match classify_path(keys) {
         Sensitivity::SpecialCategory => SPECIAL_BOOLEAN,
-        _ if !keys.iter().all(|key| has_only_state_words(key)) => Suggestion(
-            Action::Tokenize,
-            "a boolean, which becomes false: keep it if it is not personal",
-        ),
-        _ if find_safe_kind(keys, |_| false).is_some() => Suggestion(Action::Keep, "boolean"),
+        _ if !keys.iter().all(|key| has_only_state_words(key)) => CLEARED_BOOLEAN,
+        _ if find_safe_kind(keys, |_| false).is_some() => BOOLEAN,
         _ => Suggestion(
             Action::Tokenize,
             "a boolean, which stays as it is: redact it if it is personal",
@@ -321,7 +168,7 @@ pub fn classify_field(
     let is_number = values.number_count == values.value_count;
     let has_enough_labels = values.value_count - values.placeholder_count >= MIN_LABEL_SAMPLE_COUNT;
     let is_coordinate = COORDINATE_WORDS.contains(&last_word.as_str());
-    // A word of the vocabulary, as in `sort.created_at = "desc"`, can still be an enum's value.
+    // A word of the vocabulary, as in `since = "today"`, can still be an enum's value.
     let may_be_enum = values.number_count == 0 && values.has_only_common_words();
     let keep = |reason| Suggestion(Action::Keep, reason);
     match kind {
@@ -334,11 +181,21 @@ pub fn classify_field(
         _ if values.has_sensitive_value => {
             Suggestion(Action::Tokenize, "a detector matched its values")
         }
+        _ if sensitivity == Sensitivity::SpecialCategory
+            && values.has_small_domain()
+            && find_identifier_name(keys).is_none() =>
+        {
+            SMALL_DOMAIN
+        }
         _ if sensitivity >= Sensitivity::Identity => SENSITIVE,
         _ if is_all(values.link_count) => Suggestion(Action::MaskAsUrl, "a link to this service"),
         _ if is_coordinate && values.exceeds_degrees => MISFIT,
         _ if is_coordinate && !values.has_prose => COORDINATE,
         None if sensitivity > Sensitivity::Unknown => PERSONAL,
+        // In `sort.created_at = "desc"`, the name is that of another field.
+        _ if values.has_only(|value| ["asc", "desc"].contains(&&*value.to_lowercase())) => {
+            keep("enum")
+        }
         Some(_) if values.has_enumeration => keep("enum"),
         Some(SafeKind::Time | SafeKind::Amount) if values.misfit_count > 0 && !values.has_prose => {
             if may_be_enum {
@@ -371,6 +228,7 @@ pub fn classify_field(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::sample::TEXT_PLACEHOLDER;
 
     fn classify(path: &str, values: &[&str]) -> Suggestion {
         let keys = Vec::from_iter(path.split('.').map(String::from));
@@ -449,6 +307,7 @@ mod tests {
             ("slot paymentStatus error.code currency_code __typename statuses reason", "late"),
             ("id menu_item_id gizmo_id orderIDs message_id", "x-12"),
             ("sprocket_id sprocket_price_cents stockOnHand page_size amount_refunded", "12"),
+            ("sort.createdAt orderBy.sprocket", "DESC"),
             ("created_at deliveryDate valid_from", "2026-01-31 12:00:00"),
         ] {
             for path in paths.split(' ') {

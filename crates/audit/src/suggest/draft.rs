@@ -3,17 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use heck::ToSnakeCase;
-use shadowtee_masking::{Action, Sensitivity, classify_path, split_name_words};
+use shadowtee_masking::{Action, Sensitivity, classify_path, is_uuid, split_name_words};
 
-use super::classify::{IDENTIFIER, NEUTRAL, PERSONAL, REFERENCE, Suggestion, ValueSummary};
+use super::classify::{IDENTIFIER, NEUTRAL, PERSONAL, Suggestion};
+use super::hosts::TenantHosts;
 use super::identifiers::NamedIdentifiers;
+use super::key_values::KeyValues;
 use super::keys::is_generated_key;
 use super::signatures::Signatures;
+use super::value_summary::ValueSummary;
 use crate::joins::{Evidence, JoinIndex};
 
 /// The reason of a field that needs no rule, because a preset has one.
 pub const PRESET_REASON: &str = "preset";
-const JOIN_REASON: &str = "joined with a masked field";
+pub const JOINED: Suggestion = Suggestion(Action::Tokenize, "joined with a masked field");
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Field {
@@ -25,7 +28,7 @@ pub struct Field {
 
 impl Field {
     /// Whether it is in a response of the service, or in a request that the service makes.
-    fn is_sent(&self) -> bool {
+    pub fn is_sent(&self) -> bool {
         match self.section.split('.').next() {
             Some("inbound") => self.keys[0] == "response",
             Some("outbound") => self.keys[0] != "response",
@@ -33,14 +36,26 @@ impl Field {
         }
     }
 
-    fn is_received(&self) -> bool {
-        !self.is_sent() && !self.section.starts_with("table")
+    pub fn is_received(&self) -> bool {
+        !self.is_sent() && self.get_table().is_none()
     }
-}
 
-/// Whether `labels` has more than half of `other_labels`.
-fn has_most_of(labels: &BTreeSet<String>, other_labels: &BTreeSet<String>) -> bool {
-    labels.intersection(other_labels).count() * 2 > other_labels.len()
+    /// Returns the name of its table, if it is a column or a field in one.
+    pub fn get_table(&self) -> Option<&str> {
+        Some(self.section.strip_prefix("table.")?.trim_matches(['"', '\'']))
+    }
+
+    pub fn get_name(&self) -> &str {
+        &self.keys[self.keys.len() - 1]
+    }
+
+    /// Returns its name, or for a path parameter the literal segment before it, if there is one.
+    pub fn get_noun(&self) -> String {
+        let parameter = format!("/{{{}}}", self.get_name());
+        let prefix = self.section.split_once(&parameter).filter(|_| self.keys[0] == "path");
+        let segment = prefix.and_then(|(prefix, _)| Some(prefix.rsplit_once('/')?.1));
+        segment.filter(|segment| !segment.contains('{')).unwrap_or(self.get_name()).into()
+    }
 }
 
 /// What the keys of an object are. A later variant wins.
@@ -71,6 +86,7 @@ pub struct Draft {
     pub signatures: Signatures,
     pub identifiers: NamedIdentifiers,
     pub has_graphql: bool,
+    pub tenant_hosts: TenantHosts,
     pub known_hosts: BTreeSet<String>,
     /// The words of the paths and tables, in lower case and without a plural's `s`.
     pub nouns: BTreeSet<String>,
@@ -80,10 +96,16 @@ pub struct Draft {
     pub suggestions: BTreeMap<Field, Suggestion>,
     /// The constants of `redact_as`.
     pub constants: BTreeMap<Field, String>,
+    /// The key in `types` that the sampled values of an input fit.
+    pub value_types: BTreeMap<Field, &'static str>,
+    /// The objects that have a generated integer as a key.
+    pub id_maps: BTreeSet<Field>,
     pub maps: BTreeMap<Field, MapKind>,
     pub joins: JoinIndex<Field>,
-    /// The distinct texts of each input and column that has few.
-    pub labels: BTreeMap<Field, BTreeSet<String>>,
+    /// The sampled values of each field that no preset classifies.
+    pub summaries: BTreeMap<Field, ValueSummary>,
+    pub key_values: KeyValues,
+    pub text_columns: BTreeSet<Field>,
     /// Each column of a foreign key, and the column that it references.
     pub foreign_keys: Vec<[Field; 2]>,
 }
@@ -98,59 +120,24 @@ impl Draft {
         self.nouns.extend(words.map(|word| word.to_lowercase().trim_end_matches('s').into()));
     }
 
-    pub fn add_labels(&mut self, field: &Field, values: &ValueSummary) {
-        let labels = Some(values.list_labels()).filter(|labels| !labels.is_empty());
-        self.labels.extend(labels.map(|labels| (field.clone(), labels)));
-    }
-
-    /// Makes fields agree whose labels are too short or too few for [`JoinIndex`]. What the service
-    /// sends or stores is compared in masked form too, so only what it reads has to agree.
-    pub fn join_labels(&mut self) {
-        let has_enums_values = |field: &Field, labels: &BTreeSet<String>| {
-            let is_source = |(other, other_labels): (&Field, &BTreeSet<String>)| {
-                let suggestion = self.suggestions[other];
-                (suggestion.is_enum() || suggestion == REFERENCE) && labels.is_subset(other_labels)
-            };
-            // A diagnosis can share `high` and `low` with a priority, so the name must agree.
-            self.suggestions[field] == NEUTRAL
-                && field.keys[0] != "cookie"
-                && self.labels.iter().any(is_source)
-        };
-        let enums = self.labels.iter().filter(|(field, labels)| has_enums_values(field, labels));
-        let kept = Suggestion(Action::Keep, "has an enum's values");
-        self.suggestions.extend(Vec::from_iter(enums.map(|(field, _)| (field.clone(), kept))));
-
-        // A tokenized request must find its row, and a tokenized column makes an output tokens.
-        self.tokenize_joined_labels(|kept, [kept_labels, labels], field| {
-            kept.1 == REFERENCE && field.is_received() && has_most_of(kept_labels, labels)
-        });
-        self.tokenize_joined_labels(|kept, [kept_labels, labels], field| {
-            kept.0.is_sent() && !field.is_sent() && has_most_of(labels, kept_labels)
-        });
-    }
-
-    /// Tokenizes each kept field for which `is_joined` holds with some tokenized one.
-    fn tokenize_joined_labels(
-        &mut self,
-        is_joined: impl Fn((&Field, Suggestion), [&BTreeSet<String>; 2], &Field) -> bool,
-    ) {
-        let [kept, tokenized] = [Action::Keep, Action::Tokenize].map(|action| {
-            Vec::from_iter(self.labels.iter().filter(|(field, _)| self.get_action(field) == action))
-        });
-        let joined = kept.into_iter().filter(|&(field, kept_labels)| {
-            let kept = (field, self.suggestions[field]);
-            tokenized.iter().any(|&(other, labels)| is_joined(kept, [kept_labels, labels], other))
-        });
-        let suggestion = Suggestion(Action::Tokenize, JOIN_REASON);
-        self.suggestions
-            .extend(Vec::from_iter(joined.map(|(field, _)| (field.clone(), suggestion))));
+    /// Returns the keys by which `field` is classified, and joins it with the key that it refers to.
+    pub fn resolve_reference(&mut self, field: &Field, values: &ValueSummary) -> Vec<String> {
+        let keys = self.identifiers.resolve_reference(&field.keys, values);
+        if keys != field.keys {
+            self.joins.add_field(field, &keys);
+        }
+        keys
     }
 
     /// Records that an object has the key `raw_key`, which leads to `field`.
     pub fn add_key(&mut self, field: &Field, raw_key: &str) {
         let Some((key, parents @ [.., parent_key])) = field.keys.split_last() else { return };
         let kind = match key.as_str() {
-            "*" if is_generated_key(parent_key, raw_key) => MapKind::GeneratedKeys,
+            "*" if is_generated_key(parent_key, raw_key)
+                && (is_uuid(raw_key) || self.identifiers.is_known_number(raw_key)) =>
+            {
+                MapKind::GeneratedKeys
+            }
             "*" => MapKind::DataKeys,
             _ => {
                 self.sections.entry(field.section.clone()).or_default().keys.insert(key.clone());
@@ -158,6 +145,9 @@ impl Draft {
             }
         };
         let object = Field { section: field.section.clone(), keys: parents.into() };
+        if kind == MapKind::GeneratedKeys && !is_uuid(raw_key) {
+            self.id_maps.insert(object.clone());
+        }
         let known_kind = self.maps.entry(object).or_insert(kind);
         *known_kind = kind.max(*known_kind);
     }
@@ -185,7 +175,7 @@ impl Draft {
     /// Keeps each undecided field that has the values of an enum, or a neutral name that an enum
     /// has, so that a request, its response and its column agree even if one has too few samples.
     pub fn extend_enums(&mut self) {
-        let get_name = |field: &Field| field.keys[field.keys.len() - 1].to_snake_case();
+        let get_name = |field: &Field| field.get_name().to_snake_case();
         let enum_names: BTreeSet<_> = (self.suggestions.iter())
             .filter(|(_, suggestion)| suggestion.is_enum())
             .map(|(field, _)| get_name(field))
@@ -239,13 +229,13 @@ impl Draft {
                 return;
             }
             for (field, action) in changes {
-                self.suggestions.insert(field.clone(), Suggestion(action, JOIN_REASON));
+                self.suggestions.insert(field.clone(), Suggestion(action, JOINED.1));
             }
         }
     }
 
     /// Returns the action that the policy will have on `field`.
-    fn get_action(&self, field: &Field) -> Action {
+    pub fn get_action(&self, field: &Field) -> Action {
         let Suggestion(action, reason) = self.suggestions[field];
         if self.is_selectable(field) || reason == PRESET_REASON { action } else { Action::Tokenize }
     }

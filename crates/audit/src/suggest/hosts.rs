@@ -6,7 +6,7 @@ use shadowtee_capture::Request;
 use shadowtee_masking::{Direction, Policy, is_common_name, is_dictionary_name};
 
 use super::keys::PersonalWords;
-use crate::Sample;
+use crate::{DatabaseSample, Sample};
 
 /// A domain with a smaller share of the samples can be a customer's own.
 const MIN_DOMAIN_RATIO: f64 = 0.05;
@@ -16,8 +16,43 @@ const MIN_TENANT_COUNT: usize = 3;
 /// A shorter label, such as `sqs`, is a provider's abbreviation.
 const MIN_TENANT_LABEL_LENGTH: usize = 4;
 
-/// The domains in which the service calls one subdomain for each customer.
-pub struct TenantHosts(BTreeSet<String>);
+/// The called hosts that are customers'.
+#[derive(Default)]
+pub struct TenantHosts {
+    /// `*.DOMAIN` for each domain in which the service calls one subdomain for each customer.
+    patterns: BTreeSet<String>,
+    /// The authorities in customers' own domains.
+    own_domains: BTreeSet<String>,
+}
+
+/// Returns the start of the registered domain in `host`.
+fn find_domain_start(host: &str) -> usize {
+    // A short label before a country code is like the `co` of `shop.co.uk`.
+    let lengths = Vec::from_iter(host.rsplit('.').map(str::len));
+    let label_count = if matches!(lengths[..], [2, ..=3, _, ..]) { 3 } else { 2 };
+    host.rmatch_indices('.').nth(label_count - 1).map_or(0, |(index, _)| index + 1)
+}
+
+/// Whether the service calls `authority` because of its data: the domain's name is not a common one, and
+/// either the host is a web site's, or a client sent its URL, or a table has that.
+fn is_own_domain(authority: &str, samples: &[Sample], database: Option<&DatabaseSample>) -> bool {
+    let host = authority.split(':').next().unwrap_or_default();
+    let (subdomain, domain) = host.split_at(find_domain_start(host));
+    let has_unknown_name = domain.split_once('.').is_some_and(|(name, suffix)| {
+        !is_common_name(name) && suffix.starts_with(char::is_alphabetic)
+    });
+    let url = format!("://{authority}/");
+    let is_sent = || {
+        let mut inbound = samples.iter().filter(|sample| sample.direction == Direction::Inbound);
+        inbound.any(|it| memchr::memmem::find(&it.exchange.request.body, url.as_bytes()).is_some())
+    };
+    let is_stored = || {
+        let tables = database.iter().flat_map(|database| &database.tables);
+        let mut values = tables.flat_map(|table| table.values.iter().flatten().flatten());
+        values.any(|value| value.starts_with("http") && value.contains(&url))
+    };
+    has_unknown_name && (["", "www."].contains(&subdomain) || is_sent() || is_stored())
+}
 
 /// Returns the first label of `authority` and `*.REST`, unless that label is a common or short name.
 fn split_unknown_label(authority: &str) -> Option<(&str, String)> {
@@ -27,27 +62,41 @@ fn split_unknown_label(authority: &str) -> Option<(&str, String)> {
 }
 
 impl TenantHosts {
-    pub fn collect(samples: &[Sample]) -> Self {
+    pub fn collect(samples: &[Sample], database: Option<&DatabaseSample>) -> Self {
         let mut labels = BTreeMap::<_, BTreeSet<_>>::new();
         let calls = samples.iter().filter(|sample| sample.direction == Direction::Outbound);
         for (label, pattern) in
-            calls.filter_map(|it| split_unknown_label(&it.exchange.request.authority))
+            calls.clone().filter_map(|it| split_unknown_label(&it.exchange.request.authority))
         {
             labels.entry(pattern).or_default().insert(label);
         }
         labels.retain(|_, labels| {
             labels.len() >= MIN_TENANT_COUNT || !labels.iter().copied().all(is_dictionary_name)
         });
-        Self(labels.into_keys().collect())
+        let providers = Provider::list_all();
+        let calls =
+            calls.filter(|call| providers.iter().all(|it| it.find_template(call).is_none()));
+        let mut own_domains: BTreeSet<_> =
+            calls.map(|call| call.exchange.request.authority.to_ascii_lowercase()).collect();
+        own_domains.retain(|authority| is_own_domain(authority, samples, database));
+        Self { patterns: labels.into_keys().collect(), own_domains }
     }
 
-    /// Returns the pattern `*.DOMAIN` that stands for `authority`, if that is a customer's.
-    pub fn find_pattern(&self, authority: &str) -> Option<&String> {
-        self.0.get(&split_unknown_label(authority)?.1)
+    /// Returns what stands for `authority` in a route, if that is a customer's: `*.DOMAIN`, or the empty
+    /// text for a customer's own domain.
+    pub fn find_pattern(&self, authority: &str) -> Option<&str> {
+        if self.own_domains.contains(&authority.to_ascii_lowercase()) {
+            return Some("");
+        }
+        Some(self.patterns.get(&split_unknown_label(authority)?.1)?)
     }
 
     pub fn list_patterns(&self) -> impl Iterator<Item = &String> {
-        self.0.iter()
+        self.patterns.iter()
+    }
+
+    pub fn count_own_domains(&self) -> usize {
+        self.own_domains.len()
     }
 }
 
@@ -99,11 +148,7 @@ pub fn list_known_hosts(samples: &[Sample], personal_words: &PersonalWords) -> B
     let hosts = Vec::from_iter(inbound.flat_map(|sample| list_hosts(&sample.exchange.request)));
     let mut by_domain = BTreeMap::<&str, Vec<&String>>::new();
     for host in &hosts {
-        // A short label before a country code is like the `co` of `shop.co.uk`.
-        let lengths = Vec::from_iter(host.rsplit('.').map(str::len));
-        let label_count = if matches!(lengths[..], [2, ..=3, _, ..]) { 3 } else { 2 };
-        let start = host.rmatch_indices('.').nth(label_count - 1).map_or(0, |(index, _)| index + 1);
-        by_domain.entry(&host[start..]).or_default().push(host);
+        by_domain.entry(&host[find_domain_start(host)..]).or_default().push(host);
     }
     let mut known_hosts = BTreeSet::new();
     for (domain, members) in by_domain {

@@ -5,14 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use shadowtee_masking::{Action, format_selector};
 
 use super::classify::Suggestion;
-use super::draft::{Draft, MapKind, PRESET_REASON, Section};
+use super::decisions::Decision;
+use super::draft::{Draft, Field, MapKind, PRESET_REASON, Section};
 
 const INTRODUCTION: &str = "\
-# A draft by shadowtee, from names, types and sampled values. Review each line under `keep`:
-# those values are stored in clear. After an edit, run `shadowtee policy check`.
-# In a section with `known_keys`, a key that this file does not name is tokenized, unless it has
-# only words that programs use.
+# A draft by shadowtee, from names, types and sampled values. Review each [decision.NAME], change its
+# `action` where it is wrong, and run `shadowtee policy check`. The sections after them keep only keys,
+# numbers, times, booleans, a schema's labels and dictionary words. Anything else is tokenized.
 ";
+const MAX_LINE_LENGTH: usize = 120;
 /// In degrees.
 const COORDINATE_GRID: &str = "0.01";
 
@@ -23,14 +24,51 @@ struct Rules {
     lists: BTreeMap<String, BTreeMap<String, &'static str>>,
     /// The lines of `redact_as` and `generalize`.
     entries: BTreeSet<String>,
+    /// The selectors of each entry of `types`.
+    types: BTreeMap<&'static str, BTreeSet<String>>,
 }
 
 pub fn quote_string(text: &str) -> String {
     toml::Value::from(text).to_string()
 }
 
-fn format_list<'a>(items: impl IntoIterator<Item = &'a String>) -> String {
-    toml::Value::from(Vec::from_iter(items.into_iter().cloned())).to_string()
+/// Returns the assignment of `items` to `key`, wrapped at [`MAX_LINE_LENGTH`].
+fn format_list<'a>(key: &str, items: impl IntoIterator<Item = &'a String>) -> String {
+    let items = Vec::from_iter(items.into_iter().map(|item| quote_string(item)));
+    let line = format!("{key} = [{}]\n", items.join(", "));
+    if line.len() <= MAX_LINE_LENGTH {
+        return line;
+    }
+    let (mut text, mut line_length) = (format!("{key} = ["), MAX_LINE_LENGTH);
+    for item in items {
+        if line_length + item.len() + 2 > MAX_LINE_LENGTH {
+            text += "\n   ";
+            line_length = 3;
+        }
+        text += &format!(" {item},");
+        line_length += item.len() + 2;
+    }
+    text + "\n]\n"
+}
+
+fn get_selector(field: &Field) -> String {
+    format_selector(field.keys.iter().map(String::as_str))
+}
+
+fn format_decisions(decisions: &[Decision]) -> String {
+    let (mut text, mut names) = (String::new(), BTreeSet::new());
+    for (rank, Decision { name, kind, fields }) in (1..).zip(decisions) {
+        let name = if names.insert(name) { name.clone() } else { format!("{name}_{rank}") };
+        let (description, action) = (kind.get_description(), kind.get_action());
+        let name = toml_edit::Key::new(name);
+        text += &format!("\n# {rank}. {description}\n[decision.{name}]\naction = \"{action}\"\n");
+        let fields = Vec::from_iter(fields);
+        for fields in fields.chunk_by(|left, right| left.section == right.section) {
+            let selectors = Vec::from_iter(fields.iter().map(|field| get_selector(field)));
+            text += &format_list(&fields[0].section, &selectors);
+        }
+    }
+    text
 }
 
 fn format_notes(notes: &BTreeSet<String>) -> String {
@@ -42,14 +80,30 @@ pub fn format_presets(draft: &Draft) -> String {
     let names = ["http"].into_iter().chain(draft.preset_hosts.keys().copied());
     let mut text = format!("presets = {}\n", toml::Value::from(Vec::from_iter(names)));
     for (name, hosts) in &draft.preset_hosts {
-        text += &format!("preset_hosts.{name} = {}\n", format_list(hosts));
+        text += &format_list(&format!("preset_hosts.{name}"), hosts);
     }
     text
 }
 
-pub fn render_policy(draft: &Draft) -> String {
+/// Returns the action on which the key `type_name` of `types` has an effect.
+fn get_typed_action(type_name: &str) -> Action {
+    match type_name {
+        "flag" => Action::Redact,
+        "phone" => Action::Tokenize,
+        _ => Action::Keep,
+    }
+}
+
+/// A kept field of `omitted_decisions` gets the type `word`.
+pub fn render_policy(
+    draft: &Draft,
+    decisions: &[Decision],
+    omitted_decisions: &[Decision],
+) -> String {
     let mut rules = BTreeMap::<&str, Rules>::new();
     let mut named_keys = BTreeSet::new();
+    let decided_fields = BTreeSet::from_iter(decisions.iter().flat_map(|it| &it.fields));
+    let word_fields = BTreeSet::from_iter(omitted_decisions.iter().flat_map(|it| &it.fields));
     for (field, &Suggestion(action, reason)) in &draft.suggestions {
         // `tokenize` is the default, and would override a `keep` below it.
         let is_parent = || action == Action::Tokenize && draft.list_subtree(field).nth(1).is_some();
@@ -57,11 +111,18 @@ pub fn render_policy(draft: &Draft) -> String {
             continue;
         }
         named_keys.extend(&field.keys);
-        let selector = format_selector(field.keys.iter().map(String::as_str));
+        let selector = get_selector(field);
         let section = rules.entry(&field.section).or_default();
+        let word_type = word_fields.contains(field).then_some("word");
+        if let Some(name) = word_type.or(draft.value_types.get(field).copied())
+            && action == get_typed_action(name)
+        {
+            section.types.entry(name).or_default().insert(selector.clone());
+        }
         let (table_name, value) = match (action, draft.constants.get(field)) {
             (Action::Generalize, _) => ("generalize", COORDINATE_GRID.into()),
             (Action::Redact, Some(constant)) => ("redact_as", quote_string(constant)),
+            _ if decided_fields.contains(field) => continue,
             _ => {
                 section.lists.entry(action.to_string()).or_default().insert(selector, reason);
                 continue;
@@ -73,30 +134,44 @@ pub fn render_policy(draft: &Draft) -> String {
     for (object, _) in draft.maps.iter().filter(|(_, kind)| **kind == MapKind::DataKeys) {
         if draft.is_selectable(object) && object.keys.len() > 1 {
             let lists = &mut rules.entry(&object.section).or_default().lists;
-            let selector = format_selector(object.keys.iter().map(String::as_str));
+            let selector = get_selector(object);
             lists
                 .entry("tokenize_keys".into())
                 .or_default()
                 .insert(selector, "its keys look like data");
         }
     }
+    for object in draft.id_maps.iter().filter(|it| draft.maps[it] != MapKind::DataKeys) {
+        if draft.is_selectable(object) {
+            let selector = get_selector(object);
+            let types = &mut rules.entry(&object.section).or_default().types;
+            types.entry("id_map").or_default().insert(selector);
+        }
+    }
 
     let mut text =
         format!("{INTRODUCTION}{}\n{}", format_notes(&draft.notes), format_presets(draft));
-    if !draft.known_hosts.is_empty() {
-        text += &format!("known_hosts = {}\n", format_list(&draft.known_hosts));
+    // Without the list, every registered domain is kept.
+    if !draft.known_hosts.is_empty() || draft.tenant_hosts.count_own_domains() > 0 {
+        text += &format_list("known_hosts", &draft.known_hosts);
     }
+    text += "strict_keys = true\n";
     if draft.has_graphql {
         text += "graphql_operation_routes = true\n";
     }
     text += &draft.signatures.text;
+    text += &format_decisions(decisions);
     let names = draft.sections.keys().map(String::as_str).chain(rules.keys().copied());
     let (empty_section, empty_rules) = (Section::default(), Rules::default());
     for (_, name) in BTreeSet::from_iter(names.map(|name| (name != "shared", name))) {
         let section = draft.sections.get(name).unwrap_or(&empty_section);
-        let Rules { lists, entries } = rules.get(name).unwrap_or(&empty_rules);
+        let Rules { lists, entries, types } = rules.get(name).unwrap_or(&empty_rules);
         text += &format!("\n[{name}]\n{}", format_notes(&section.notes));
         for (list_name, selectors) in lists {
+            if ["keep", "tokenize", "mask_as_url"].contains(&list_name.as_str()) {
+                text += &format_list(list_name, selectors.keys());
+                continue;
+            }
             text += &format!("{list_name} = [\n");
             for (selector, reason) in selectors {
                 text += &format!("    {:<44} # {reason}\n", quote_string(selector) + ",");
@@ -104,9 +179,12 @@ pub fn render_policy(draft: &Draft) -> String {
             text += "]\n";
         }
         text.extend(entries.iter().map(String::as_str));
+        for (name, selectors) in types {
+            text += &format_list(&format!("types.{name}"), selectors);
+        }
         if section.has_key_list {
             let unnamed_keys = section.keys.iter().filter(|key| !named_keys.contains(key));
-            text += &format!("known_keys = {}\n", format_list(unnamed_keys));
+            text += &format_list("known_keys", unnamed_keys);
         }
     }
     text

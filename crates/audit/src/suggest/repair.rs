@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use shadowtee_masking::{Action, Key, Masker, Policy};
 
-use super::classify::{NEUTRAL, Suggestion};
+use super::classify::{CONSTRAINED, NEUTRAL, Suggestion};
 use super::draft::{Draft, Field};
 use super::render::render_policy;
 use super::tables::build_field;
@@ -23,7 +23,7 @@ pub async fn repair_constraints(
     // The suggestion that each column had before its first constant, and the constants tried.
     let mut attempts = BTreeMap::<Field, (Suggestion, usize)>::new();
     for round in 0..=MAX_ROUND_COUNT {
-        let Ok(policy) = Policy::parse(&render_policy(draft)) else { break };
+        let Ok(policy) = Policy::parse(&render_policy(draft, &[], &[])) else { break };
         let violations = list_violations(&Masker::new(&Key::generate(), &policy), database).await?;
         let mut has_changed = false;
         for violation in violations.iter().filter(|_| round < MAX_ROUND_COUNT) {
@@ -67,7 +67,7 @@ fn repair_violation(
                 draft.constants.remove(&field);
                 Suggestion(Action::Tokenize, "its values must stay distinct")
             }
-            _ if current == NEUTRAL => Suggestion(Action::Keep, "tokens violate its constraint"),
+            _ if current == NEUTRAL => CONSTRAINED,
             (Requirement::Expression(expression), _) if violation.columns.len() == 1 => {
                 let (_, tried_count) = attempts.entry(field.clone()).or_insert((current, 0));
                 let Some(constant) = list_literals(expression).into_iter().nth(*tried_count) else {

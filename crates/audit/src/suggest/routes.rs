@@ -5,14 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use shadowtee_masking::{Action, Direction, Key, Masker, Policy, SampledFields, classify_section};
 
 use super::classify::{
-    PERSONAL, Suggestion, ValueSummary, classify_field, restrict_by_owner, restrict_by_subject,
+    GRAPHQL_DOCUMENT, PERSONAL, Suggestion, classify_field, restrict_by_owner, restrict_by_subject,
 };
 use super::draft::{Draft, Field, PRESET_REASON};
-use super::hosts::{Provider, TenantHosts, list_known_hosts};
+use super::hosts::{Provider, list_known_hosts};
 use super::keys::{KeyCounts, PersonalWords};
 use super::links::find_link_target;
 use super::render::{format_presets, quote_string};
 use super::templates::infer_templates;
+use super::value_summary::ValueSummary;
 use crate::Sample;
 use crate::subject::Subject;
 
@@ -91,6 +92,7 @@ pub fn draft_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &
                     .entry(field)
                     .or_insert_with_key(|field| ValueSummary::new(&field.keys));
                 summary.add_value(&leaf.value);
+                summary.is_observed |= sample.template.is_none() && !leaf.value.is_empty();
                 summary.link_count += usize::from(find_link_target(sample, leaf).is_some());
                 summary.secret_count += usize::from(secrets.contains(&&leaf.value));
             }
@@ -98,8 +100,13 @@ pub fn draft_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &
     }
     // A search for `{pizza}` also parses as GraphQL, and `keep` would apply to every other search.
     documents.retain(|field| !observed_text_fields.contains(field));
-    for (field, values) in summaries {
-        draft.add_labels(&field, &values);
+    for (field, values) in &summaries {
+        let field = field.clone();
+        // A client can send any text, whatever the samples had. A flag shows its value in any message.
+        let is_input = field.section.starts_with("inbound") && field.is_received();
+        let value_type = values.find_value_type().filter(|&name| is_input || name == "flag");
+        let value_type = value_type.filter(|_| observed_text_fields.contains(&field));
+        draft.value_types.extend(value_type.map(|name| (field.clone(), name)));
         // A token's subject is the key of its user, and too short to be joined by its values.
         if field.keys == ["claim", "sub"]
             && values.has_only_generated_keys()
@@ -112,26 +119,27 @@ pub fn draft_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &
             && root == "cookie"
             && draft.signatures.cookie_names.contains(name)
         {
-            let suggestion = classify_field(&field.keys[2..], &values, &draft.nouns);
+            let suggestion = classify_field(&field.keys[2..], values, &draft.nouns);
             draft.suggestions.insert(field, suggestion);
             continue;
         }
-        let suggestion = classify_field(&field.keys, &values, &draft.nouns);
+        let keys = draft.resolve_reference(&field, values);
+        let suggestion = classify_field(&keys, values, &draft.nouns);
         let owner = classify_section(&field.section);
-        let suggestion = restrict_by_owner(owner, &field.keys[1..], &values, suggestion);
+        let suggestion = restrict_by_owner(owner, &keys[1..], values, suggestion);
         let names =
             draft.sections.get(&field.section).into_iter().flat_map(|section| &section.keys);
         let subject = Subject::from_section(&field.section, names.map(String::as_str));
-        let suggestion = restrict_by_subject(subject, &field.keys[1..], &values, suggestion);
+        let suggestion = restrict_by_subject(subject, &keys[1..], values, suggestion);
         // A cookie that holds an ID or a time is often a credential.
         let is_credential =
             field.keys[0] == "cookie" && suggestion.0 == Action::Keep && !suggestion.is_enum();
         draft.suggestions.insert(field, if is_credential { PERSONAL } else { suggestion });
     }
+    draft.summaries.extend(summaries);
     for field in documents {
         draft.has_graphql = true;
-        let reason = "the names in a GraphQL document; its literals have rules of their own";
-        draft.suggestions.insert(field, Suggestion(Action::Keep, reason));
+        draft.suggestions.insert(field, GRAPHQL_DOCUMENT);
     }
     for (field, detail) in undecodable_fields {
         if draft.list_subtree(&field).next().is_some() {
@@ -146,13 +154,11 @@ pub fn draft_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &
 /// Adds the route of each sample to `draft`, and returns a policy with only those and the presets.
 fn declare_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &mut Draft) -> Policy {
     let (providers, mut sections) = (Provider::list_all(), BTreeMap::<_, bool>::new());
-    let tenant_hosts = TenantHosts::collect(samples);
-    let templates = infer_templates(samples, personal_words, &draft.identifiers);
+    let templates = infer_templates(samples, personal_words, draft);
     for (sample, inferred) in samples.iter().zip(templates) {
         let request = &sample.exchange.request;
         let host = match sample.direction {
-            Direction::Outbound => tenant_hosts
-                .find_pattern(&request.authority)
+            Direction::Outbound => (draft.tenant_hosts.find_pattern(&request.authority))
                 .unwrap_or(&request.authority)
                 .to_ascii_lowercase(),
             Direction::Inbound => String::new(),

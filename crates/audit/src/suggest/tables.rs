@@ -2,33 +2,32 @@
 
 use std::collections::BTreeMap;
 
-use heck::ToSnakeCase;
+use heck::{ToSnakeCase, ToUpperCamelCase};
 use shadowtee_masking::{
     Action, ColumnType, Key, Masker, Policy, SafeKind, SampledFields, Sensitivity, classify_path,
-    classify_table, exceeds_degrees, find_safe_kind, fits_kind, identifies_person,
-    split_name_words,
+    classify_table, exceeds_degrees, find_safe_kind, fits_kind, hash_redacted_password,
+    identifies_person, is_dictionary_name, split_name_words,
 };
 use shadowtee_snapshot::{Column, ConstraintKind, QualifiedName, Table};
 
 use super::classify::{
-    AMOUNT, API_KEY, COORDINATE, IDENTIFIER, MISFIT, NEUTRAL, PERSONAL, REFERENCE, SENSITIVE,
-    Suggestion, TIMESTAMP, UNKNOWN, USER_NAME, ValueSummary, classify_boolean, classify_field,
-    restrict_by_owner, restrict_by_subject,
+    AMOUNT, API_KEY, BOOLEAN, CATALOG_NAME, CONSTRAINED, COORDINATE, FOREIGN_KEY, IDENTIFIER,
+    MISFIT, NEUTRAL, PERSONAL, REFERENCE, SENSITIVE, Suggestion, TIMESTAMP, UNKNOWN, USER_NAME,
+    classify_boolean, classify_field, restrict_by_owner, restrict_by_subject,
 };
 use super::draft::{Draft, Field};
 use super::keys::{KeyCounts, PersonalWords};
-use super::passwords::hash_redacted_password;
+use super::reference_data::{is_catalog_name, is_reference_data, is_setting};
 use super::render::quote_string;
+use super::value_summary::ValueSummary;
 use crate::DatabaseSample;
 use crate::check::{is_credential_reference, is_enum_check};
 use crate::database::{TableSample, get_policy_name, get_scalar_type, list_fields};
 use crate::migration_history::is_migration_history;
+use crate::owners::PURCHASE_WORDS;
 use crate::reference_tables::list_reference_tables;
-use crate::subject::Subject;
+use crate::subject::{Subject, is_state_label};
 
-/// Parts of the names of tables whose codes are credentials.
-const REDEEMABLE_WORDS: &[&str] =
-    &["card", "coupon", "credit", "discount", "gift", "invit", "promo", "reward", "voucher"];
 const MAX_HASH_ATTEMPT_COUNT: usize = 16;
 const PROJECTED: Suggestion = Suggestion(
     Action::Redact,
@@ -102,10 +101,10 @@ fn draft_column(
         for leaf in &row.leaves {
             let field = build_nested_field(&leaf.raw_keys);
             draft.joins.add_value(&field, &leaf.value);
-            fields
-                .entry(field)
-                .or_insert_with_key(|field| ValueSummary::new(&field.keys))
-                .add_value(&leaf.value);
+            let values =
+                fields.entry(field).or_insert_with_key(|field| ValueSummary::new(&field.keys));
+            values.add_value(&leaf.value);
+            values.is_observed |= !leaf.value.is_empty();
         }
     }
     if fields.is_empty() {
@@ -116,8 +115,13 @@ fn draft_column(
             .list_columns()
             .filter(|(other, _)| other.name == column.name)
             .flat_map(|it| it.1);
-        values.exceeds_degrees |=
-            texts.flatten().any(|text| exceeds_degrees(text.trim_matches(['{', '}'])));
+        let mut texts = texts.flatten();
+        match get_scalar_type(&column.value_type) {
+            ColumnType::Boolean if texts.any(|text| text == "t") => values.add_value("true"),
+            ColumnType::Text { .. } => _ = draft.text_columns.insert(whole_column.clone()),
+            _ => {}
+        }
+        values.exceeds_degrees |= texts.any(|text| exceeds_degrees(text.trim_matches(['{', '}'])));
     }
     let owner = classify_table(&get_policy_name(&table.name));
     draft.joins.add_field(&whole_column, &[table.name.name.clone(), column.name.clone()]);
@@ -128,22 +132,40 @@ fn draft_column(
             && owner == Sensitivity::Unknown
             && find_safe_kind(&[format!("{}_code", table.name.name)], |_| false).is_some());
     let subject = Subject::from_section(
-        &whole_column.section,
+        &format!("table.{}", sample.get_model_name()),
         table.columns.iter().map(|it| it.name.as_str()),
     );
-    for (field, values) in fields {
-        draft.add_labels(&field, &values);
-        let is_reference_data = is_reference && is_reference_data(sample, column, &field, &values);
+    for (field, mut values) in fields {
+        let is_reference_data =
+            is_reference && is_reference_data(sample, column, &field, &values, draft);
         let suggestion = match field == whole_column {
-            true => classify_column(table, owner, subject, column, values, draft),
+            true => classify_column(table, owner, subject, column, &mut values, draft),
             false => {
-                let suggestion = classify_field(&field.keys, &values, &draft.nouns);
-                let suggestion = restrict_by_owner(owner, &field.keys, &values, suggestion);
-                restrict_by_subject(subject, &field.keys, &values, suggestion)
+                let keys = draft.resolve_reference(&field, &values);
+                let suggestion = classify_field(&keys, &values, &draft.nouns);
+                let suggestion = restrict_by_owner(owner, &keys, &values, suggestion);
+                restrict_by_subject(subject, &keys, &values, suggestion)
             }
         };
-        let is_kept = is_reference_data && suggestion.0 == Action::Tokenize;
-        draft.suggestions.insert(field, if is_kept { REFERENCE } else { suggestion });
+        let suggestion = match is_reference_data && suggestion.0 == Action::Tokenize {
+            true if suggestion.is_boolean() => BOOLEAN,
+            true => REFERENCE,
+            // A service can sort by it.
+            false if is_reference && suggestion == PERSONAL && is_catalog_name(&field, &values) => {
+                CATALOG_NAME
+            }
+            false => suggestion,
+        };
+        // A later setting can be a password.
+        if suggestion == REFERENCE
+            && is_setting(&field)
+            && field == whole_column
+            && values.has_text()
+        {
+            draft.value_types.insert(field.clone(), "word");
+        }
+        draft.suggestions.insert(field.clone(), suggestion);
+        draft.summaries.insert(field, values);
     }
     // The rows are in no particular order, and old accounts can have an old algorithm.
     let leaves = rows.iter().rev().flat_map(|row| &row.leaves);
@@ -156,49 +178,29 @@ fn draft_column(
     }
 }
 
-/// Whether `field` of a reference table has a safe name, and numbers, times or a program's codes.
-fn is_reference_data(
-    sample: &TableSample,
-    column: &Column,
-    field: &Field,
-    values: &ValueSummary,
-) -> bool {
-    let name = &field.keys[field.keys.len() - 1];
-    let is_number_or_time = matches!(
-        get_scalar_type(&column.value_type),
-        ColumnType::Integer | ColumnType::Numeric | ColumnType::DateTime
-    );
-    // In a list of settings, only the neighboring key says that a value is a password.
-    let has_sensitive_key = || {
-        let texts = sample.values.iter().flatten().flatten();
-        let words =
-            texts.flat_map(|text| text.split(|it: char| !it.is_alphanumeric() && it != '_'));
-        words.into_iter().any(|word| classify_path(&[word]) > Sensitivity::Doubtful)
-    };
-    let is_setting = split_name_words(name).any(|word| word.eq_ignore_ascii_case("value"));
-    // Whoever knows the code of a voucher can spend it.
-    let is_redeemable = || {
-        let mut words = split_name_words(&sample.table.name.name).map(str::to_lowercase);
-        words.any(|word| REDEEMABLE_WORDS.iter().any(|other| word.contains(other)))
-    };
-    // A number can be a one-time code or a PIN.
-    let has_only_words = values.has_only_codes() && !values.has_numbers();
-    match classify_path(&field.keys) {
-        Sensitivity::Unknown if find_safe_kind(&field.keys, |_| false).is_none() => {
-            name == "code" && has_only_words && !is_redeemable()
-        }
-        Sensitivity::Unknown if is_number_or_time => true,
-        // An unknown word can be a password or a user name.
-        Sensitivity::Unknown if is_setting => {
-            values.has_only_codes() && values.has_only_common_words() && !has_sensitive_key()
-        }
-        Sensitivity::Unknown => values.has_only_codes(),
-        // A column `name` can be a sole trader's. In a document, it names a parameter.
-        Sensitivity::Doubtful if name == "key" || (name == "name" && field.keys.len() > 1) => {
-            has_only_words
-        }
-        _ => false,
-    }
+/// Whether `value` is like `NativeAuthenticationMethod` in the table `authentication_method`.
+fn is_subclass_name(table: &Table, value: &str) -> bool {
+    let model = table.name.name.to_upper_camel_case();
+    split_name_words(&model).count() > 1
+        && value.strip_suffix(model.trim_end_matches('s')).is_some_and(|qualifier| {
+            is_dictionary_name(qualifier) && classify_path(&[qualifier]) == Sensitivity::Unknown
+        })
+}
+
+fn has_address(table: &Table) -> bool {
+    let mut words = table.columns.iter().flat_map(|column| split_name_words(&column.name));
+    words.any(|word| ["city", "street", "zipcode"].contains(&word))
+}
+
+/// Whether `name` is like `tax_value`.
+fn names_money(name: &str) -> bool {
+    split_name_words(name).any(|word| word == "tax" || PURCHASE_WORDS.contains(&word))
+}
+
+/// Whether `name` is like `positionid`.
+fn names_index(name: &str) -> bool {
+    let stem = name.strip_suffix("id");
+    stem.is_some_and(|stem| find_safe_kind(&[format!("{stem}_id")], |_| false).is_some())
 }
 
 pub fn build_field(table: &QualifiedName, column_name: &str) -> Field {
@@ -212,7 +214,7 @@ fn classify_column(
     owner: Sensitivity,
     subject: Subject,
     column: &Column,
-    mut values: ValueSummary,
+    values: &mut ValueSummary,
     draft: &Draft,
 ) -> Suggestion {
     let has_constraint = |is_kind: fn(&ConstraintKind) -> bool| {
@@ -243,9 +245,16 @@ fn classify_column(
         ColumnType::Numeric => fits_kind(SafeKind::Amount, &column.name, "1.5"),
         other => matches!(other, ColumnType::Other(name) if name == "interval"),
     };
-    let by_name = match classify_field(keys, &values, &draft.nouns) {
+    let by_name = match classify_field(keys, values, &draft.nouns) {
         _ if column_type == ColumnType::Boolean => {
             return classify_boolean(keys);
+        }
+        // Beside a street or a city, it is a province.
+        _ if column.name.ends_with("state")
+            && has_address(table)
+            && !values.has_only(is_state_label) =>
+        {
+            PERSONAL
         }
         // Without values, the type must fit the name.
         AMOUNT if values.count_distinct_values() == 0 && !fits_type() => NEUTRAL,
@@ -267,7 +276,7 @@ fn classify_column(
         _ => is_undecided,
     };
     if is_generated_key && is_reference {
-        return if column.is_serial { IDENTIFIER } else { Suggestion(Action::Keep, "foreign key") };
+        return if column.is_serial { IDENTIFIER } else { FOREIGN_KEY };
     }
     let is_short = matches!(
         column_type,
@@ -288,9 +297,21 @@ fn classify_column(
         }
         ColumnType::DateTime if column.name.to_snake_case().starts_with("last_login") => TIMESTAMP,
         ColumnType::Other(name) if name == "interval" && is_neutral => AMOUNT,
-        _ if is_neutral && column.is_partition_key => Suggestion(Action::Keep, "partition key"),
-        _ if is_neutral && is_short && is_primary_key => Suggestion(Action::Keep, "primary key"),
+        ColumnType::Numeric if by_name.is_undecided() && names_money(&column.name) => AMOUNT,
+        ColumnType::Integer
+            if by_name == UNKNOWN
+                && names_index(&column.name)
+                && values.serial_count == values.value_count =>
+        {
+            IDENTIFIER
+        }
+        _ if is_neutral && column.is_partition_key => CONSTRAINED,
+        _ if is_neutral && is_short && is_primary_key => CONSTRAINED,
         _ => by_name,
     };
-    restrict_by_subject(subject, keys, &values, restrict_by_owner(owner, keys, &values, by_type))
+    let by_owner = restrict_by_owner(owner, keys, values, by_type);
+    if by_owner.is_enum() && values.has_only(|value| is_subclass_name(table, value)) {
+        return by_owner;
+    }
+    restrict_by_subject(subject, keys, values, by_owner)
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shadowtee_masking::is_common_name;
 
-use super::identifiers::NamedIdentifiers;
+use super::draft::Draft;
 use super::keys::PersonalWords;
 use crate::Sample;
 
@@ -43,6 +43,12 @@ fn is_common_segment(segment: &str) -> bool {
         || (is_common_name(segment) && segment.bytes().filter(u8::is_ascii_digit).count() <= 1)
 }
 
+/// Whether a key column has `segment`, as a table of tenants has their slugs. A framework's table of
+/// models has the nouns of the other tables.
+fn is_row_key(segment: &str, draft: &Draft) -> bool {
+    !draft.key_values.list_columns(segment).is_empty() && !draft.identifiers.has_table(segment)
+}
+
 /// Returns the singular of the last segment of `prefix`, as a parameter's name has it.
 fn get_noun(prefix: &str) -> String {
     prefix.rsplit('/').next().unwrap_or_default().trim_end_matches('s').replace(['-', '.'], "_")
@@ -52,7 +58,7 @@ fn get_noun(prefix: &str) -> String {
 pub fn infer_templates(
     samples: &[Sample],
     personal_words: &PersonalWords,
-    identifiers: &NamedIdentifiers,
+    draft: &Draft,
 ) -> Vec<String> {
     let paths: Vec<Vec<_>> = samples
         .iter()
@@ -66,7 +72,7 @@ pub fn infer_templates(
         let mut number_counts = BTreeMap::<String, [usize; 2]>::new();
         for (path, prefix) in paths.iter().zip(&templates) {
             if let Some(number) = path.get(index).filter(|it| !it.is_empty() && is_number(it)) {
-                let is_key = identifiers.is_record_key(&get_noun(prefix), number);
+                let is_key = draft.identifiers.is_record_key(&get_noun(prefix), number);
                 number_counts.entry(prefix.clone()).or_default()[usize::from(is_key)] += 1;
             }
             let segment = path.get(index).filter(|it| !is_number(it) && !is_common_segment(it));
@@ -101,6 +107,7 @@ pub fn infer_templates(
                         || is_collection
                         || has_many_siblings
                         || personal_words.occur_in(segment)
+                        || is_row_key(segment, draft)
                 }
             };
             let noun = get_noun(prefix);

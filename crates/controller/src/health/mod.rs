@@ -91,6 +91,7 @@ impl Controller {
             let runs = state.runs.values().filter(|run| only_run.is_none_or(|id| id == run.id));
             runs.filter(|run| run.is_running()).cloned().collect()
         });
+        let assignment = self.group.read_state(|state| state.snapshot_assignment.clone());
         let has_node_run = self.group.read_state(|state| state.has_snapshot_node);
         let is_node_needed =
             runs.iter().any(|run| needs_snapshot_node(run, &self.config, has_node_run));
@@ -100,11 +101,12 @@ impl Controller {
             settings_version,
             fingerprint,
             is_capture_enabled: is_enabled,
-            shards: shards.into_iter().map(|shard| Some(shard.ok()?.health)).collect(),
+            shards: shards.iter().map(|shard| Some(shard.as_ref().ok()?.health.clone())).collect(),
             controllers,
             log_nodes,
             agents: registry.list_agents(now),
             workers: registry.list_workers(now),
+            runs: Vec::new(),
             failures: registry.list_failures(),
             unclassified_fields: fingerprint
                 .map_or(Vec::new(), |fingerprint| registry.list_unclassified_fields(fingerprint)),
@@ -124,11 +126,16 @@ impl Controller {
         problems.extend(tier_problems);
         problems.extend(progress.describe_log_loss(now));
         problems.extend(registry.list_snapshot_problems(is_node_needed, now));
+        problems.extend(registry.snapshot_election.list_standby_problems(assignment.as_ref(), now));
         problems.extend(registry.list_restart_problems(now));
         problems
             .extend(progress.describe_drops(None, now).map(|drops| format!("cluster: {drops}")));
         for run in &runs {
             problems.extend(find_run_problems(run, &status, &registry, &progress, now));
+        }
+        if let Ok(shards) = shards.into_iter().collect::<Result<Vec<_>, _>>() {
+            let build_progress = |run| progress.build_run_progress(run, &shards, &status, now);
+            status.runs = runs.iter().map(build_progress).collect();
         }
         status.problems = problems;
         Ok(status)

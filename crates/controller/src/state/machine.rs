@@ -7,8 +7,8 @@ use shadowtee_replication::{RestoreError, StateMachine};
 
 use super::{Command, Reply, State};
 
-/// Versions 2 and 3 add commands, and fields that have defaults.
-const FORMAT_VERSION: u8 = 3;
+/// Versions 2 to 4 add commands, and fields that have defaults.
+const FORMAT_VERSION: u8 = 4;
 
 fn encode(value: &impl Serialize) -> Bytes {
     let mut bytes = vec![FORMAT_VERSION];

@@ -12,7 +12,9 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{DropCounts, Epoch, GenerationId, RunId, SlotRange, SlotTable, Timestamp};
+use shadowtee_capture::{
+    DropCounts, Epoch, GenerationId, RunId, ShardId, SlotRange, SlotTable, Timestamp,
+};
 use shadowtee_cluster::{
     Assignment, AuditEntry, Generation, Run, RunChange, Settings, SettingsChange,
     VersionedSettings, WithdrawnRoutes, WorkerId,
@@ -23,8 +25,11 @@ pub use self::omissions::Omissions;
 use self::omissions::{OmissionHistory, OmissionSample};
 pub use self::runs::{NewRun, build_partitions};
 use self::settings::PolicyPeriod;
+use crate::snapshot_election::SnapshotAssignment;
 
 const MAX_AUDIT_ENTRY_COUNT: usize = 1000;
+/// Begins the audit entry of a new run, until the state machine has assigned the run's ID.
+pub const NEW_RUN_ACTION: &str = "started a run";
 
 /// Everything that the controllers agree on.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -57,6 +62,11 @@ pub struct State {
     /// Whether a snapshot node has sent heartbeats, and was not stopped since.
     #[serde(default)]
     pub has_snapshot_node: bool,
+    /// The names of the log nodes that last held each shard.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub shard_members: BTreeMap<ShardId, BTreeSet<String>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub snapshot_assignment: Option<SnapshotAssignment>,
     /// Oldest first.
     pub audit_log: VecDeque<AuditEntry>,
 }
@@ -138,6 +148,12 @@ pub enum Command {
     FreezeOmissions(RunId, Omissions),
     /// Sets [`State::has_snapshot_node`].
     RecordSnapshotNode(bool),
+    /// Sets one entry of [`State::shard_members`].
+    RecordShardMembers(ShardId, BTreeSet<String>),
+    /// Removes these names from [`State::shard_members`].
+    ForgetLogNodes(BTreeSet<String>),
+    /// Has no effect unless its epoch follows that of [`State::snapshot_assignment`].
+    AssignSnapshotNode(SnapshotAssignment),
 }
 
 /// The ID that a command assigned (0 if none), or the reason why it changed nothing.
@@ -174,7 +190,7 @@ impl State {
                     has_lost_fingerprint,
                 );
             }
-            Command::Audited(entry, command) => {
+            Command::Audited(mut entry, command) => {
                 let run = command.get_changed_run(self);
                 let previous = run.map(|id| self.runs.get(&id).cloned());
                 let previous_routes = self.list_context_free_routes();
@@ -182,6 +198,9 @@ impl State {
                 self.record_withdrawn_routes(previous_routes, entry.time);
                 if run.is_some_and(|id| Some(self.runs.get(&id).cloned()) == previous) {
                     return Ok(id);
+                }
+                if let Some(details) = entry.action.strip_prefix(NEW_RUN_ACTION) {
+                    entry.action = format!("started run {id}{details}");
                 }
                 if self.audit_log.len() == MAX_AUDIT_ENTRY_COUNT {
                     self.audit_log.pop_front();
@@ -214,6 +233,17 @@ impl State {
                 self.omission_history.ended_runs.entry(run).or_insert(omissions);
             }
             Command::RecordSnapshotNode(exists) => self.has_snapshot_node = exists,
+            Command::RecordShardMembers(shard, names) => {
+                _ = self.shard_members.insert(shard, names)
+            }
+            Command::ForgetLogNodes(names) => {
+                self.shard_members.values_mut().for_each(|members| *members = &*members - &names)
+            }
+            Command::AssignSnapshotNode(next) => {
+                if next.epoch == self.snapshot_assignment.as_ref().map_or(0, |it| it.epoch) + 1 {
+                    self.snapshot_assignment = Some(next);
+                }
+            }
             Command::RecordDrops { timestamp, drops, earliest } => {
                 self.drop_history.record(timestamp, drops, earliest)
             }

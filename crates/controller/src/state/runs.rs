@@ -134,6 +134,11 @@ impl State {
         if self.deleted_runs.contains(&id) && matches!(change, RunChange::Delete) {
             return Ok(());
         }
+        let reads_verdicts = |run: &&Run| run.is_running() && run.spec.mismatches_of == Some(id);
+        if let (RunChange::Delete, Some(other)) = (&change, self.runs.values().find(reads_verdicts))
+        {
+            return Err(format!("run {} is replaying the mismatches of run {id}", other.id));
+        }
         let run = self.get_run_mut(id)?;
         let end = run.end.unwrap_or(Timestamp::MAX).min(now).max(run.start);
         match change {

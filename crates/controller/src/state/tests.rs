@@ -69,7 +69,7 @@ fn build_new_run(request_id: u64, start_hour: Option<u64>, end_hour: Option<u64>
     let spec = json!({
         "candidate": { "name": "v2", "config": { "command": ["checkout"], "port": 80 } },
         "pace": "maximum",
-        "replay": ReplayConfig::default(),
+        "replay": ReplayConfig { sandboxes_per_shard: 1, ..ReplayConfig::default() },
         "egress": {},
         "database": DatabaseConfig::default(),
         "compare": {},
@@ -363,6 +363,8 @@ fn restores_a_checkpoint_of_format_1() {
     state.restore([b"\x01", &include_bytes!("checkpoint-v1.json")[..]].concat().into()).unwrap();
     assert_eq!(state.generations[0].timestamp, at_hour(10));
     assert_eq!(state.runs[&RunId(1)].spec.candidate.name, "v2");
+    let replay = serde_json::to_value(&state.runs[&RunId(1)].spec.replay).unwrap();
+    assert_eq!(replay["reorder_window"], "100ms");
     assert_eq!(state.iter_open_partitions().count(), 2);
     assert_eq!(start_run(&mut state, 7, None, None), Ok(1));
     assert_eq!(start_run(&mut state, 8, Some(10), Some(20)), Ok(2));
@@ -370,8 +372,8 @@ fn restores_a_checkpoint_of_format_1() {
 
 #[test]
 fn newer_format_is_refused() {
-    let error = State::default().restore(b"\x04{}"[..].into()).unwrap_err();
-    assert!(error.to_string().contains("version Some(4)"));
+    let error = State::default().restore(b"\x05{}"[..].into()).unwrap_err();
+    assert!(error.to_string().contains("version Some(5)"));
 }
 
 #[test]

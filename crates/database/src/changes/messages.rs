@@ -5,14 +5,15 @@ const NOTIFY_PREFIX: &str = "shadowtee_notify ";
 const REFRESH_PREFIX: &str = "shadowtee_refresh ";
 const SETVAL_PREFIX: &str = "shadowtee_setval ";
 
-/// A committed notification, logical message or refresh of a materialized view, or a call of `setval`.
+/// A committed notification, logical message or refresh of a materialized view, a call of `setval`, or
+/// a change of a large object.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct DatabaseEvent {
-    /// `notify`, `message`, `refresh` or `setval`.
+    /// `notify`, `message`, `refresh`, `setval`, or for a large object `write` or `unlink`.
     pub operation: &'static str,
     /// The channel, the message's prefix, the view or the sequence.
     pub target: String,
-    /// Absent for a refresh. For `setval`, the next value.
+    /// Absent for a refresh. For `setval`, the next value, and for a large object, its SHA-256.
     pub payload: Option<String>,
 }
 
@@ -31,7 +32,8 @@ impl DatabaseEvent {
         Self { operation, target: target.into(), payload: payload.map(String::from) }
     }
 
-    pub(super) fn from_notification(channel: String, payload: Option<String>) -> Self {
+    /// Describes a `NOTIFY` statement or a call of `pg_notify`.
+    pub fn from_notification(channel: String, payload: Option<String>) -> Self {
         Self { operation: "notify", target: channel, payload }
     }
 }

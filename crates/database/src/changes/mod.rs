@@ -1,5 +1,6 @@
 //! The rows that a service commits to its shadow database.
 
+mod catalog_table;
 mod listener;
 mod messages;
 mod sequences;
@@ -7,6 +8,7 @@ mod tables;
 
 use std::borrow::Cow;
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
@@ -14,6 +16,7 @@ use shadowtee_capture::{RowChange, RowOperation, TableSchema};
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Statement};
 
+pub use self::catalog_table::CatalogTable;
 use self::listener::Listener;
 pub(crate) use self::listener::NotifySource;
 pub use self::messages::DatabaseEvent;
@@ -103,6 +106,27 @@ fn create_large_object_marker() -> RowChange {
     let (schema, name) = ("pg_catalog".into(), "pg_largeobject".into());
     let table = TableSchema { schema, name, ..TableSchema::default() };
     RowChange::without_values(table.into(), RowOperation::Omitted)
+}
+
+/// Marks each column as generated in which an insert of `rows` has the ID of their transaction, as audit
+/// triggers store it. Two executions never have equal IDs, so those are compared as a sequence's values are.
+pub fn mark_transaction_ids(rows: &mut [RowChange], transaction_id: u32) {
+    for row in rows.iter_mut().filter(|row| row.operation == RowOperation::Insert) {
+        for (index, value) in row.new_values.iter().enumerate() {
+            let has_id =
+                |text: &str| text.parse::<u64>().is_ok_and(|id| id as u32 == transaction_id);
+            if matches!(&*row.table.columns[index].type_name, "bigint" | "xid8")
+                && value.as_deref().is_some_and(has_id)
+            {
+                let column = &mut Arc::make_mut(&mut row.table).columns[index];
+                (column.is_generated, column.is_sequence_value) = (true, true);
+            }
+        }
+    }
+}
+
+pub(crate) fn is_large_object_marker(row: &RowChange) -> bool {
+    row.operation == RowOperation::Omitted && row.table.name == "pg_largeobject"
 }
 
 /// An `SQL_ASCII` database can hold any bytes. Replacing them would make different values equal.

@@ -17,7 +17,7 @@ const POSITION_QUERY: &str =
 /// A column that a sequence fills.
 pub(super) struct SequenceColumn {
     pub name: String,
-    sequence_id: u32,
+    pub sequence_id: u32,
     increment: i64,
     start_value: i64,
 }

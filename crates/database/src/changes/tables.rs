@@ -1,5 +1,6 @@
 //! Completes decoded rows with what the catalog knows about their tables.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
 
@@ -21,8 +22,8 @@ pub(super) struct Tables {
 }
 
 #[derive(Clone)]
-struct Table {
-    schema: Arc<TableSchema>,
+pub(super) struct Table {
+    pub schema: Arc<TableSchema>,
     sequence_columns: Arc<[SequenceColumn]>,
     /// `schema` for an insert in which each of `sequence_columns` has a value of its sequence.
     insert_schema: Arc<TableSchema>,
@@ -147,7 +148,7 @@ async fn read_defaults(
 
 impl Table {
     /// A table that no longer exists has no columns.
-    async fn read(client: &Client, name: &TableName<'_>) -> Result<Self> {
+    pub async fn read(client: &Client, name: &TableName<'_>) -> Result<Self> {
         let result = Self::query(client, name).await;
         let mut table = result.describe_sql(format_args!("read the columns of {}", name.name))?;
         let schema = Arc::make_mut(&mut table.schema);
@@ -257,10 +258,14 @@ fn convert_values(table: Arc<TableSchema>, row: RowMessage<'_>) -> RowChange {
 
 fn convert_value(column: &ColumnSchema, field: Field<'_>) -> ColumnValue {
     let Value::Text(text) = field.value else { return None };
-    // A domain over boolean arrives in PostgreSQL's own text form.
-    Some(match (&*text, &*column.type_name) {
+    Some(spell_value(column, text))
+}
+
+/// A domain over boolean arrives in PostgreSQL's own text form.
+pub(super) fn spell_value(column: &ColumnSchema, text: Cow<'_, str>) -> String {
+    match (&*text, &*column.type_name) {
         ("t", "boolean") => "true".into(),
         ("f", "boolean") => "false".into(),
         _ => text.into_owned(),
-    })
+    }
 }

@@ -45,10 +45,16 @@ WITH namespace AS (
     SELECT 'extension ' || extname, NULL, extversion, NULL, NULL, NULL FROM pg_extension
   UNION ALL
     SELECT name,
-           (SELECT attribute.name FROM pg_depend
-            JOIN attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
+           -- A sequence is in its owner's schema. Here and below, a subquery of `attribute` would scan it.
+           (SELECT 'column ' || relation.prefix
+                   || (SELECT relname FROM pg_class
+                       WHERE oid = refobjid AND relkind IN ('r', 'p', 'f')
+                         AND (refclassid, refobjid) NOT IN (SELECT * FROM extension_member))
+                   || '.' || (SELECT attname FROM pg_attribute
+                              WHERE attrelid = refobjid AND attnum = refobjsubid)
+            FROM pg_depend
             WHERE relation.relkind = 'S' AND classid = 'pg_class'::regclass
-              AND objid = relation.oid AND deptype IN ('a', 'i') LIMIT 1),
+              AND objid = relation.oid AND deptype IN ('a', 'i') AND refobjsubid > 0 LIMIT 1),
            concat_ws(' ', relowner, relrowsecurity, relforcerowsecurity,
                      pg_get_expr(relpartbound, oid),
                      (SELECT array_agg(inhparent ORDER BY inhseqno) FROM pg_inherits
@@ -81,7 +87,8 @@ WITH namespace AS (
                   (SELECT string_agg(tgenabled::text, '' ORDER BY tgenabled) FROM pg_trigger
                    WHERE tgconstraint = pg_constraint.oid AND tgenabled <> 'O')),
            NULL, NULL,
-           ARRAY(SELECT name FROM attribute WHERE attrelid = conrelid AND attnum = ANY (conkey))
+           ARRAY(SELECT 'column ' || path || '.' || attname FROM pg_attribute
+                 WHERE attrelid = conrelid AND attnum = ANY (conkey) AND attnum > 0)
     FROM pg_constraint LEFT JOIN relation ON relation.oid = conrelid
                        LEFT JOIN type ON type.oid = contypid
     WHERE contype NOT IN ('n', 't') AND coalesce(relation.name, type.name) IS NOT NULL
@@ -89,9 +96,11 @@ WITH namespace AS (
     SELECT CASE WHEN indisunique THEN 'unique ' ELSE '' END || 'index ' || prefix || index.relname,
            relation.name, pg_get_indexdef(indexrelid) || indisvalid, NULL, NULL,
            CASE WHEN indisunique THEN ARRAY(
-               SELECT attribute.name FROM pg_depend
-               JOIN attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
-               WHERE classid = 'pg_class'::regclass AND objid = indexrelid) END
+               SELECT 'column ' || path || '.' || (SELECT attname FROM pg_attribute
+                                                   WHERE attrelid = indrelid AND attnum = refobjsubid)
+               FROM pg_depend
+               WHERE classid = 'pg_class'::regclass AND objid = indexrelid AND refobjsubid > 0
+                 AND relation.relkind <> 'm') END
     FROM pg_index JOIN relation ON relation.oid = indrelid
                   JOIN pg_class index ON index.oid = indexrelid
     WHERE indexrelid NOT IN (SELECT conindid FROM pg_constraint WHERE contype IN ('p', 'u', 'x'))

@@ -12,8 +12,10 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::ChangeLogDescription;
 
-const FORMAT_VERSION: u32 = 3;
-/// The version of a snapshot without named stores.
+const FORMAT_VERSION: u32 = 4;
+/// The version of a snapshot without a change log.
+const NAMED_STORE_FORMAT_VERSION: u32 = 3;
+/// The version of a snapshot without a change log or named stores.
 const SINGLE_DATABASE_FORMAT_VERSION: u32 = 2;
 const READ_BUFFER_BYTES: usize = 1 << 20;
 
@@ -65,7 +67,22 @@ impl SnapshotDescription {
     }
 
     pub(super) fn get_format_version(&self) -> u32 {
-        if self.has_named_stores() { FORMAT_VERSION } else { SINGLE_DATABASE_FORMAT_VERSION }
+        match !self.list_change_logs().is_empty() {
+            true => FORMAT_VERSION,
+            false if self.has_named_stores() => NAMED_STORE_FORMAT_VERSION,
+            false => SINGLE_DATABASE_FORMAT_VERSION,
+        }
+    }
+
+    /// Returns the configured name of each database that has a change log, and what that covers.
+    pub fn list_change_logs(&self) -> Vec<(Option<String>, &ChangeLogDescription)> {
+        let named = self.named_clusters.iter().map(|(name, cluster)| (Some(name), cluster));
+        let clusters = self.cluster.iter().map(|cluster| (None, cluster)).chain(named);
+        let logs = clusters.flat_map(|(name, cluster)| {
+            let further = cluster.further_change_logs.iter().map(|(name, log)| (Some(name), log));
+            cluster.change_log.iter().map(move |log| (name, log)).chain(further)
+        });
+        logs.map(|(name, log)| (name.cloned(), log)).collect()
     }
 }
 
@@ -83,6 +100,9 @@ pub struct ClusterDescription {
     /// The name in production of each further database, by its name in the configuration.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub further_databases: BTreeMap<String, String>,
+    /// The same as `change_log` for those further databases that have one. Versions 1 to 3 lack it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub further_change_logs: BTreeMap<String, ChangeLogDescription>,
 }
 
 /// The content of `manifest.json`. Its checksum is part of the snapshot's name.
@@ -113,6 +133,15 @@ impl Manifest {
     /// Returns the total length of the files.
     pub fn get_size(&self) -> u64 {
         self.files.iter().map(|file| file.size).sum()
+    }
+
+    /// Returns the start of each file and the end of the last, if they are concatenated from `start`.
+    pub(super) fn list_file_offsets(&self, start: u64) -> Vec<u64> {
+        let ends = self.files.iter().scan(start, |end, file| {
+            *end += file.size;
+            Some(*end)
+        });
+        std::iter::once(start).chain(ends).collect()
     }
 
     /// Returns the file's content and the snapshot's name.

@@ -1,12 +1,16 @@
-//! The snapshots on one machine.
+//! The snapshots on one machine. Their durable copies are in the log: see [`replicas`].
 //!
 //! A snapshot is a directory with `manifest.json` and `data`, a cleanly stopped cluster. Named stores
 //! are in `data/shadowtee_stores`. A snapshot is built under a name that starts with a dot and renamed when it is complete and on disk.
 
 mod change_log;
 mod cut_request;
+mod extract;
 mod manifest;
+mod removal;
+mod replicas;
 mod transfer;
+mod upload;
 
 use std::fs::{self, DirBuilder, File};
 use std::io::Write;
@@ -17,14 +21,18 @@ use std::sync::Arc;
 use shadowtee_capture::GenerationId;
 use shadowtee_cluster::Generation;
 use shadowtee_config::{Config, DatabaseConfig};
-use shadowtee_overlay::{OwnedDirectory, PathContext, flush_directory};
+use shadowtee_overlay::{CopyMethod, OwnedDirectory, PathContext, copy_directory, flush_directory};
 
 pub use self::change_log::{
-    ChangeLogBatch, ChangeLogDescription, ChangeLogReader, ChangeLogWriter, LoggedChange,
-    LoggedTransaction,
+    ChangeLogBatch, ChangeLogDescription, ChangeLogReader, ChangeLogTail, ChangeLogUploader,
+    ChangeLogWriter, Checkpoint, LoggedChange, LoggedTransaction, Segment,
 };
+pub use self::extract::{ExtractSelection, SnapshotExtract};
 use self::manifest::compute_checksum;
 pub use self::manifest::{ClusterDescription, Manifest, ManifestFile, SnapshotDescription};
+use self::removal::RemovalPlan;
+use self::replicas::ReplicaConnector;
+pub use self::upload::SnapshotUploader;
 use crate::error::{DatabaseError, Result};
 use crate::run_blocking;
 
@@ -143,6 +151,16 @@ impl Snapshot {
         self.get_data_directory().join(STORES_DIRECTORY).join(name)
     }
 
+    /// Copies the cluster of the server whose first database is called `name` to `target`.
+    pub fn copy_cluster(&self, name: Option<&str>, target: &Path) -> Result<()> {
+        let source =
+            name.map_or_else(|| self.get_data_directory(), |name| self.get_store_path(name));
+        let (emptied_paths, owner) = (&[Path::new(STORES_DIRECTORY)], crate::get_file_owner());
+        copy_directory(&source, target, emptied_paths, CopyMethod::Copy, owner)?;
+        drop(OwnedDirectory::adopt(target.join(STORES_DIRECTORY)));
+        Ok(())
+    }
+
     /// Returns the entry for the controller's catalog, without an ID.
     pub fn to_generation(&self, server_address: Option<String>) -> Generation {
         Generation {
@@ -165,6 +183,14 @@ fn get_name(directory: &Path) -> &str {
 pub struct SnapshotStore {
     directory: PathBuf,
     credentials_directory: Option<PathBuf>,
+    /// Absent if the configuration has no log node.
+    replicas: Option<Arc<ReplicaConnector>>,
+    /// Present on the snapshot node.
+    upload_progress: Option<tokio::sync::watch::Receiver<change_log::UploadProgress>>,
+    /// The snapshot node's fencing epoch.
+    epoch: u64,
+    /// The named database whose change log, follower and slot the methods refer to.
+    database: Option<String>,
 }
 
 impl SnapshotStore {
@@ -173,7 +199,43 @@ impl SnapshotStore {
         Self {
             directory: config.cluster.data_directory.join("snapshots"),
             credentials_directory: config.cluster.credentials_directory.clone(),
+            replicas: ReplicaConnector::from_config(config).map(Arc::new),
+            upload_progress: None,
+            epoch: 0,
+            database: None,
         }
+    }
+
+    /// Returns the same store, which reaches the log nodes through `log` and not with the worker's role.
+    pub fn with_log(self, log: &shadowtee_log::LogClient) -> Self {
+        Self { replicas: self.replicas.map(|connector| Arc::new(connector.with_log(log))), ..self }
+    }
+
+    /// Returns the same store, whose methods refer to the change log, follower and slot of the database `name`.
+    pub fn for_database(&self, name: Option<&str>) -> Self {
+        Self { database: name.map(Into::into), ..self.clone() }
+    }
+
+    /// The fencing epoch with which this process writes the change log.
+    pub fn epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    /// Returns the path of the entry that starts with `prefix` and belongs to this store's database.
+    fn get_database_entry(&self, prefix: &str) -> PathBuf {
+        let suffix = String::from_iter(self.database.iter().map(|name| format!("_{name}")));
+        self.directory.join(format!("{prefix}{suffix}"))
+    }
+
+    /// Deletes the followers of the named databases that are not among `names`.
+    pub fn remove_other_followers(&self, names: &[&str]) -> Result<()> {
+        for path in list_directory(&self.directory)? {
+            let suffix = get_name(&path).strip_prefix(FOLLOWER_DIRECTORY);
+            if suffix.and_then(|it| it.strip_prefix('_')).is_some_and(|it| !names.contains(&it)) {
+                self.remove_entry(&path)?;
+            }
+        }
+        Ok(())
     }
 
     /// The store's directory.
@@ -181,26 +243,35 @@ impl SnapshotStore {
         &self.directory
     }
 
-    /// Returns the snapshot of `generation`, after fetching it if it is on another machine. A
+    /// Returns the snapshot of `generation`, after fetching it if this machine has no intact copy. A
     /// cancelled fetch is resumed by the next call.
     pub async fn get_snapshot(&self, generation: &Generation) -> Result<Snapshot> {
-        let name = get_name(&generation.directory);
-        let (store, directory) = (self.clone(), self.find_directory(generation));
-        let open = move || directory.map_or(Ok(None), |path| store.open_or_discard(&path));
-        match (run_blocking(open).await?, &generation.server_address) {
-            (Some(snapshot), _) => Ok(snapshot),
-            (None, Some(address)) => self.fetch_snapshot(name, address).await,
-            (None, None) => Err(transfer::to_missing_error(
-                name,
-                "it is not on this machine, and database.snapshot.address was not set when it was created",
-            )),
-        }
+        let Some(directory) = self.find_directory(generation) else {
+            return self.fetch_snapshot(generation, self.select_source(generation).await?).await;
+        };
+        let (store, path) = (self.clone(), directory.clone());
+        let is_copy = directory.join(FETCHED_MARKER_FILE).exists();
+        let source = match run_blocking(move || store.open_or_discard(&path, is_copy)).await {
+            Ok(Some(snapshot)) => return Ok(snapshot),
+            Ok(None) => self.select_source(generation).await?,
+            // A damaged original is replaced only if the log has a complete copy.
+            Err(error) => match self.open_replicated_snapshot(generation).await {
+                Err(replica_error) if replica_error.is_snapshot_lost() => return Err(error),
+                result => {
+                    let (source, store) = (result?, self.clone());
+                    let path = self.directory.join(get_name(&directory));
+                    run_blocking(move || store.open_or_discard(&path, true)).await?;
+                    source
+                }
+            },
+        };
+        self.fetch_snapshot(generation, source).await
     }
 
-    /// Opens the snapshot in `directory`, or deletes it if it is a damaged copy.
-    fn open_or_discard(&self, directory: &Path) -> Result<Option<Snapshot>> {
+    /// Opens the snapshot in `directory`. With `is_replaceable`, it deletes a damaged one.
+    fn open_or_discard(&self, directory: &Path, is_replaceable: bool) -> Result<Option<Snapshot>> {
         match Snapshot::open(directory) {
-            Err(error) if directory.join(FETCHED_MARKER_FILE).exists() => {
+            Err(error) if is_replaceable => {
                 tracing::warn!("fetching again: {error}");
                 self.remove_entry(directory).map(|()| None)
             }
@@ -208,10 +279,15 @@ impl SnapshotStore {
         }
     }
 
+    /// Whether this machine has fetched the snapshot of `generation`.
+    pub fn has_fetched(&self, generation: &Generation) -> bool {
+        self.find_directory(generation).is_some_and(|path| path.join(FETCHED_MARKER_FILE).exists())
+    }
+
     /// Returns the directory of the snapshot of `generation`, if it is on this machine.
     pub fn find_directory(&self, generation: &Generation) -> Option<PathBuf> {
         let own_directory = self.directory.join(generation.directory.file_name()?);
-        // Without a server, another data directory on this machine is the only other source.
+        // Without a server, another data directory on this machine saves a fetch.
         let original = generation.server_address.is_none().then(|| generation.directory.clone());
         [own_directory].into_iter().chain(original).find(|directory| directory.exists())
     }
@@ -228,22 +304,11 @@ impl SnapshotStore {
         removed: &[Generation],
         remaining: &[Generation],
     ) -> Result<()> {
-        let is_listed =
-            |removed: &Generation| remaining.iter().any(|it| it.directory == removed.directory);
-        for generation in removed.iter().filter(|generation| !is_listed(generation)) {
-            if self.find_directory(generation).is_some() {
-                self.remove_snapshot(generation)?;
-            }
-            let mut earlier = remaining.iter().filter(|it| it.timestamp <= generation.timestamp);
-            if !earlier.any(|it| it.fingerprint == generation.fingerprint) {
-                self.remove_segment(generation.timestamp)?;
-            }
+        let plan = RemovalPlan::new(removed, remaining);
+        for generation in plan.generations.iter().filter(|it| self.find_directory(it).is_some()) {
+            self.remove_snapshot(generation)?;
         }
-        let oldest_timestamp = remaining.iter().map(|generation| generation.timestamp).min();
-        let last_timestamp = removed.iter().map(|generation| generation.timestamp).max();
-        self.remove_changes_before(
-            oldest_timestamp.or(last_timestamp).min(last_timestamp).unwrap_or_default(),
-        )
+        self.remove_segments(|segment| plan.removes_segment(segment.timestamp))
     }
 
     /// Deletes the fetched copies, complete or not, of snapshots that have left `generations`, the
@@ -323,19 +388,19 @@ impl SnapshotStore {
 
     /// Returns where the masked follower keeps its cluster.
     pub fn get_follower_directory(&self) -> PathBuf {
-        self.directory.join(FOLLOWER_DIRECTORY)
+        self.get_database_entry(FOLLOWER_DIRECTORY)
     }
 
     /// Whether production may have the follower's replication slot. Earlier releases have only the
     /// follower's directory as a marker.
     pub fn may_have_slot(&self) -> bool {
-        self.directory.join(SLOT_MARKER_FILE).exists() || self.get_follower_directory().exists()
+        self.get_database_entry(SLOT_MARKER_FILE).exists() || self.get_follower_directory().exists()
     }
 
     /// Makes [`may_have_slot`](Self::may_have_slot) true, also after a crash of the host. It keeps a
     /// name that is already recorded.
     pub fn create_slot_marker(&self, slot_name: &str) -> Result<()> {
-        let (directory, path) = (self.lock()?, self.directory.join(SLOT_MARKER_FILE));
+        let (directory, path) = (self.lock()?, self.get_database_entry(SLOT_MARKER_FILE));
         let create = || {
             let mut file = File::options().append(true).create(true).open(&path)?;
             if file.metadata()?.len() == 0 {
@@ -348,7 +413,7 @@ impl SnapshotStore {
 
     /// Returns the recorded name of the slot, or else that in `config`. Earlier releases record none.
     pub fn read_slot_name(&self, config: &shadowtee_config::DatabaseConfig) -> Result<String> {
-        let path = self.directory.join(SLOT_MARKER_FILE);
+        let path = self.get_database_entry(SLOT_MARKER_FILE);
         let name = match std::fs::read_to_string(&path) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => String::new(),
             result => result.describe_path("read", &path)?,
@@ -358,7 +423,7 @@ impl SnapshotStore {
 
     /// Records that the replication slot has been dropped.
     pub fn remove_slot_marker(&self) -> Result<()> {
-        self.remove_entry(&self.directory.join(SLOT_MARKER_FILE))
+        self.remove_entry(&self.get_database_entry(SLOT_MARKER_FILE))
     }
 
     /// Fails if another process holds the returned lock, and so cuts this store's generations.
@@ -441,13 +506,12 @@ impl PartialSnapshot {
         self.storage.path().join("scratch")
     }
 
-    /// Moves `directory`, which has an entry for each named server, into the snapshot.
-    pub fn add_named_stores(&self, directory: &Path) -> Result<()> {
-        let data_directory = self.get_data_directory();
-        fs::create_dir_all(&data_directory)
-            .and_then(|()| fs::rename(directory, data_directory.join(STORES_DIRECTORY)))
-            .describe_path("move", directory)?;
-        Ok(())
+    /// Moves `path`, the cluster or the file of the named server `name`, into the snapshot.
+    pub fn add_named_store(&self, name: &str, path: &Path) -> Result<()> {
+        let directory = self.get_data_directory().join(STORES_DIRECTORY);
+        let result =
+            fs::create_dir_all(&directory).and_then(|()| fs::rename(path, directory.join(name)));
+        Ok(result.describe_path("move", path)?)
     }
 
     /// Checksums the stopped cluster, flushes it to disk and makes it visible in the store.

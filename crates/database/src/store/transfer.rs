@@ -1,4 +1,4 @@
-//! Serves snapshots to other machines, and fetches them.
+//! Fetches snapshots from the log nodes. The snapshot node serves those that it has yet to upload.
 
 use std::fs::{self, File};
 use std::io;
@@ -10,10 +10,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use shadowtee_log::FileError;
 use shadowtee_overlay::{PathContext, check_free_space, get_directory_size};
 use shadowtee_rpc::{CallError, Client, Method, Role, Router, Status, Transport, WithPayloads};
 
 use super::manifest::{compute_checksum, is_below_root};
+use super::replicas::{ReplicatedSnapshot, SNAPSHOT_HEADER_BYTES};
 use super::*;
 
 const READ_CHUNK: Method<ChunkRequest, WithPayloads<()>> =
@@ -55,9 +57,44 @@ impl SnapshotStore {
         Ok(transport.map_err(|error| error.to_string())?.get_client(Role::Admin, address))
     }
 
-    /// Fetches the snapshot `name`, or waits for another task or process that is fetching it.
-    pub(super) async fn fetch_snapshot(&self, name: &str, address: &str) -> Result<Snapshot> {
-        let client = self.create_client(address).map_err(|error| to_fetch_error(name, error))?;
+    /// Returns the log's complete copy of the snapshot of `generation`.
+    pub(super) async fn open_replicated_snapshot(&self, generation: &Generation) -> Result<Source> {
+        let name = get_name(&generation.directory);
+        let Some(connector) = &self.replicas else {
+            return Err(to_missing_error(
+                name,
+                "it is not on this machine, and there is no log node",
+            ));
+        };
+        let client = connector.get_client().map_err(|error| to_fetch_error(name, error))?;
+        let result = ReplicatedSnapshot::open(client, generation.timestamp).await;
+        result.map(Source::Replicas).map_err(|error| convert_error(name, error))
+    }
+
+    /// Waits until a source is known to have the snapshot of `generation`, or to lack it.
+    pub(super) async fn select_source(&self, generation: &Generation) -> Result<Source> {
+        let name = get_name(&generation.directory);
+        retry_fetch(|| async {
+            let result = self.open_replicated_snapshot(generation).await;
+            let (Err(error), Some(address)) = (&result, &generation.server_address) else {
+                return result;
+            };
+            let client = self.create_client(address).map_err(|it| to_fetch_error(name, it))?;
+            match fetch_chunk(&client, name, Path::new(MANIFEST_FILE), 0).await {
+                Err(_) if !error.is_snapshot_lost() => result,
+                result => result.map(|_| Source::Server(client)),
+            }
+        })
+        .await
+    }
+
+    /// Fetches the snapshot of `generation`, or waits for another task or process that is fetching it.
+    pub(super) async fn fetch_snapshot(
+        &self,
+        generation: &Generation,
+        source: Source,
+    ) -> Result<Snapshot> {
+        let name = get_name(&generation.directory);
         let final_directory = self.directory.join(name);
         let directory = self.directory.join(format!("{FETCH_PREFIX}{name}"));
         let lock = loop {
@@ -69,7 +106,7 @@ impl SnapshotStore {
                 Claim::Busy => tokio::time::sleep(RETRY_INTERVAL).await,
             }
         };
-        let fetch = Fetch { client, name, directory };
+        let fetch = Fetch { source, name, directory };
         let encoded_manifest = fetch.fetch_files().await?;
         let (directory, name) = (fetch.directory, name.to_owned());
         run_blocking(move || {
@@ -115,24 +152,40 @@ pub(super) fn read_chunk(store_directory: &Path, request: &ChunkRequest) -> io::
     Ok(chunk.into())
 }
 
+pub(super) enum Source {
+    Replicas(ReplicatedSnapshot),
+    Server(Client),
+}
+
 struct Fetch<'a> {
-    client: Client,
+    source: Source,
     name: &'a str,
     /// Keeps what has arrived, for the next attempt.
     directory: PathBuf,
 }
 
 impl Fetch<'_> {
-    /// Returns the content of the manifest.
-    async fn fetch_files(&self) -> Result<Vec<u8>> {
-        let mut encoded = Vec::new();
+    async fn fetch_manifest(&self) -> Result<Vec<u8>> {
+        let client = match &self.source {
+            Source::Server(client) => client,
+            Source::Replicas(snapshot) => {
+                let result = snapshot.read_manifest().await;
+                return result.map(Vec::from).map_err(|error| convert_error(self.name, error));
+            }
+        };
+        let (path, mut encoded) = (Path::new(MANIFEST_FILE), Vec::new());
         loop {
-            let chunk = self.fetch_chunk(Path::new(MANIFEST_FILE), encoded.len() as u64).await?;
+            let chunk = fetch_chunk(client, self.name, path, encoded.len() as u64).await?;
             encoded.extend_from_slice(&chunk);
             if (chunk.len() as u64) < CHUNK_BYTES {
-                break;
+                return Ok(encoded);
             }
         }
+    }
+
+    /// Returns the content of the manifest.
+    async fn fetch_files(&self) -> Result<Vec<u8>> {
+        let encoded = retry_fetch(|| self.fetch_manifest()).await?;
         let manifest = Manifest::decode(&encoded, self.name)
             .map_err(|reason| to_missing_error(self.name, reason))?;
         let data_directory = self.directory.join(DATA_DIRECTORY);
@@ -144,12 +197,15 @@ impl Fetch<'_> {
             manifest.get_size().saturating_sub(get_directory_size(&self.directory)?);
         check_free_space(&self.directory, missing_bytes)?;
         tracing::info!("fetching {missing_bytes} bytes of the snapshot {}", self.name);
-        let files = stream::iter(manifest.files).map(Ok);
-        files.try_for_each_concurrent(CONCURRENT_FILE_COUNT, |file| self.fetch_file(file)).await?;
+        let starts = manifest.list_file_offsets(SNAPSHOT_HEADER_BYTES + encoded.len() as u64);
+        let files = stream::iter(manifest.files.into_iter().zip(starts)).map(Ok);
+        let fetch = |(file, start)| self.fetch_file(file, start);
+        files.try_for_each_concurrent(CONCURRENT_FILE_COUNT, fetch).await?;
         Ok(encoded)
     }
 
-    async fn fetch_file(&self, expected: ManifestFile) -> Result<()> {
+    /// `file_start` is the file's offset in the log's copy of the snapshot.
+    async fn fetch_file(&self, expected: ManifestFile, file_start: u64) -> Result<()> {
         let relative_path = Path::new(DATA_DIRECTORY).join(&expected.path);
         let path = self.directory.join(&relative_path);
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
@@ -159,10 +215,20 @@ impl Fetch<'_> {
         for start in [file.metadata().describe_path("measure", &path)?.len(), 0] {
             let offsets = (start..expected.size).step_by(CHUNK_BYTES as usize);
             let relative_path = &relative_path;
+            let read = |offset: u64| async move {
+                match &self.source {
+                    Source::Server(client) => {
+                        fetch_chunk(client, self.name, relative_path, offset).await
+                    }
+                    Source::Replicas(snapshot) => {
+                        let length = CHUNK_BYTES.min(expected.size - offset);
+                        let result = snapshot.read_range(file_start + offset, length).await;
+                        result.map_err(|error| convert_error(self.name, error))
+                    }
+                }
+            };
             let mut chunks = stream::iter(offsets)
-                .map(
-                    |offset| async move { (offset, self.fetch_chunk(relative_path, offset).await) },
-                )
+                .map(|offset| async move { (offset, retry_fetch(|| read(offset)).await) })
                 .buffered(CONCURRENT_CHUNK_COUNT);
             while let Some((offset, chunk)) = chunks.next().await {
                 let (file, chunk) = (file.clone(), chunk?);
@@ -177,28 +243,43 @@ impl Fetch<'_> {
             }
             file.set_len(0).describe_path("truncate", &path)?;
         }
-        let address = self.client.address();
+        let address = match &self.source {
+            Source::Replicas(_) => "the log nodes",
+            Source::Server(client) => client.address(),
+        };
         Err(to_missing_error(
             self.name,
             format_args!("{:?} from {address} does not match its checksum", expected.path),
         ))
     }
+}
 
-    async fn fetch_chunk(&self, path: &Path, offset: u64) -> Result<Bytes> {
-        let request = ChunkRequest { path: Path::new(self.name).join(path), offset };
-        let deadline = Instant::now() + RETRY_TIMEOUT;
-        loop {
-            match self.client.call(READ_CHUNK, &request, CALL_TIMEOUT).await {
-                Ok(mut response) => return Ok(response.payloads.pop().unwrap_or_default()),
-                Err(error) if error.is_transient() && Instant::now() < deadline => {
-                    tokio::time::sleep(RETRY_INTERVAL).await;
-                }
-                Err(error @ CallError::Status(Status::Rejected(_))) => {
-                    return Err(to_missing_error(self.name, error));
-                }
-                Err(error) => return Err(to_fetch_error(self.name, error)),
-            }
+/// Reads `path` in the snapshot `name` from the snapshot node.
+async fn fetch_chunk(client: &Client, name: &str, path: &Path, offset: u64) -> Result<Bytes> {
+    let request = ChunkRequest { path: Path::new(name).join(path), offset };
+    match client.call(READ_CHUNK, &request, CALL_TIMEOUT).await {
+        Ok(mut response) => Ok(response.payloads.pop().unwrap_or_default()),
+        Err(error @ CallError::Status(Status::Rejected(_))) => Err(to_missing_error(name, error)),
+        Err(error) => Err(to_fetch_error(name, error)),
+    }
+}
+
+/// Repeats `fetch` for up to [`RETRY_TIMEOUT`], unless its source lacks the snapshot.
+async fn retry_fetch<T, F: Future<Output = Result<T>>>(fetch: impl Fn() -> F) -> Result<T> {
+    let deadline = Instant::now() + RETRY_TIMEOUT;
+    loop {
+        match Box::pin(fetch()).await {
+            Err(DatabaseError::Fetch { .. }) if Instant::now() < deadline => {}
+            result => return result,
         }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
+
+fn convert_error(name: &str, error: FileError) -> DatabaseError {
+    match error {
+        FileError::Missing(_) => to_missing_error(name, error),
+        _ => to_fetch_error(name, error),
     }
 }
 

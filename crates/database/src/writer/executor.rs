@@ -9,12 +9,13 @@ use futures::TryStreamExt;
 use futures::future::join_all;
 use shadowtee_capture::{RowOperation, TableSchema};
 use tokio_postgres::types::ToSql;
-use tokio_postgres::{Client, Row, Statement};
+use tokio_postgres::{Client, Row, SimpleQueryMessage, Statement};
 
 use super::StatementError;
 use super::plan::{Group, Write};
-use super::sql::{Output, ROW_COUNT_MARKER, Shape, format_statement};
+use super::sql::{Output, ROW_COUNT_MARKER, Shape, format_statement, format_truncation};
 use super::target::Target;
+use super::triggers::BEGIN_WITH_TRIGGERS;
 use crate::SEARCH_PATH_STATEMENT;
 use crate::error::{Result, SqlContext};
 
@@ -26,6 +27,10 @@ const MAX_TARGET_COUNT: usize = 10_000;
 pub(super) struct Executor {
     pub(super) client: Client,
     output: Output,
+    /// Whether a truncation is written as a `DELETE`.
+    pub(super) replaces_truncations: bool,
+    /// Is removed from each schema that starts with it.
+    pub(super) schema_prefix: String,
     pub(super) targets: Vec<Target>,
     target_indexes: HashMap<Arc<TableSchema>, usize>,
     /// By target, and by whether the statement takes arrays.
@@ -39,12 +44,29 @@ pub(super) struct Execution<'a> {
     parameters: Vec<Box<dyn ToSql + Send + Sync + 'a>>,
 }
 
+enum Step<'a> {
+    Script(&'a str),
+    Statement(&'a Execution<'a>),
+}
+
+pub(super) async fn configure_session(client: &Client) -> Result<()> {
+    let script = format!("{}{SEARCH_PATH_STATEMENT}", include_str!("session.sql"));
+    client.batch_execute(&script).await.describe_sql("configure the session of a writer")
+}
+
 impl Executor {
     pub(super) async fn create(client: Client, output: Output) -> Result<Self> {
-        let script = format!("{}{SEARCH_PATH_STATEMENT}", include_str!("session.sql"));
-        client.batch_execute(&script).await.describe_sql("configure the session of a writer")?;
+        configure_session(&client).await?;
         let (targets, target_indexes, statements) = Default::default();
-        Ok(Self { client, output, targets, target_indexes, statements })
+        Ok(Self {
+            client,
+            output,
+            replaces_truncations: false,
+            schema_prefix: String::new(),
+            targets,
+            target_indexes,
+            statements,
+        })
     }
 
     /// Makes the next call read the catalog again.
@@ -71,7 +93,12 @@ impl Executor {
                 Some(&index) => index,
                 None => {
                     let has_only_key = self.output == Output::Images;
-                    self.targets.push(Target::read(&self.client, table, has_only_key).await?);
+                    let schema =
+                        table.schema.strip_prefix(&self.schema_prefix).unwrap_or(&table.schema);
+                    let local_table =
+                        Arc::new(TableSchema { schema: schema.into(), ..(**table).clone() });
+                    self.targets
+                        .push(Target::read(&self.client, &local_table, has_only_key).await?);
                     self.target_indexes.insert(table.clone(), self.targets.len() - 1);
                     self.targets.len() - 1
                 }
@@ -94,7 +121,7 @@ impl Executor {
             let rows = || write_indexes.iter().map(|&index| writes[index]);
             if shape.operation == RowOperation::Truncate {
                 let tables = rows().map(|write| self.targets[write.target_index].format_rows());
-                let text = format!("TRUNCATE {}", tables.collect::<Vec<_>>().join(", "));
+                let text = format_truncation(tables, self.replaces_truncations);
                 let statement = self.client.prepare(&text).await?;
                 executions.push(Execution { group, statement, parameters: Vec::new() });
                 continue;
@@ -150,6 +177,40 @@ impl Executor {
             }
         });
         join_all(steps).await.into_iter().filter_map(Result::transpose).collect()
+    }
+
+    /// Sends one transaction without waiting, with a subtransaction for each of `parts`. Returns the
+    /// value of `query` after each, or the first error.
+    pub(super) async fn execute_subtransactions(
+        &self,
+        parts: &[Vec<Execution<'_>>],
+        query: &str,
+    ) -> Result<Vec<String>, StatementError> {
+        let [separator, epilogue] =
+            ["SAVEPOINT part", "COMMIT"].map(|next| format!("RELEASE part; {query}; {next}"));
+        let mut steps = vec![Step::Script(BEGIN_WITH_TRIGGERS), Step::Script("SAVEPOINT part")];
+        for (number, executions) in (1..).zip(parts) {
+            steps.extend(executions.iter().map(Step::Statement));
+            steps.push(Step::Script(if number < parts.len() { &separator } else { &epilogue }));
+        }
+        let steps = steps.into_iter().map(async |step| match step {
+            Step::Statement(execution) => {
+                self.execute_statement(execution, &|_| true).await.map(|_| None)
+            }
+            Step::Script(script) => {
+                let messages = self.client.simple_query(script).await?;
+                Ok(messages.iter().find_map(|message| match message {
+                    SimpleQueryMessage::Row(row) => row.get(0).map(String::from),
+                    _ => None,
+                }))
+            }
+        });
+        let result: Result<_, _> =
+            join_all(steps).await.into_iter().filter_map(Result::transpose).collect();
+        if result.is_err() {
+            self.client.batch_execute("ROLLBACK").await?;
+        }
+        result
     }
 
     async fn execute_statement(

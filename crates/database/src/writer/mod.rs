@@ -3,12 +3,14 @@
 //! The follower's [`SourceWriter`] and an overlay's [`RowWriter`] share the statements.
 
 mod executor;
+mod patch;
 mod plan;
 mod source;
 mod sql;
 mod target;
 mod triggers;
 
+use std::borrow::Borrow;
 use std::sync::Arc;
 
 use shadowtee_capture::{RowChange, RowOperation};
@@ -16,15 +18,17 @@ use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
 use self::executor::Executor;
-use self::plan::{Assignment, Group, Write, plan_batches, plan_serially};
+pub use self::patch::{Assignment, PatchOperation, PatchWriter, Precedence};
+use self::plan::{Group, UpdateScope, Write, plan_batches, plan_serially};
 pub use self::source::{SourceWriter, StoredRows};
 use self::sql::Output;
+use self::target::Target;
 pub(crate) use self::triggers::SUPPRESS_TRIGGERS;
 use self::triggers::{BEGIN_WITH_TRIGGERS, prepare_triggers};
 pub use self::triggers::{TriggerName, list_triggers};
 use crate::changes::LABEL_PREFIX;
 use crate::error::{Result, SqlContext};
-use crate::{ChangeLogDescription, LoggedTransaction, describe_sql_error};
+use crate::{ChangeLogDescription, LoggedTransaction, LogicalDatabase, describe_sql_error};
 
 /// Exempts the superuser from each check that is `NOT VALID`. It locks their tables exclusively, once.
 pub(crate) const RELAX_CONSTRAINTS: &str = include_str!("constraints.sql");
@@ -93,13 +97,34 @@ pub struct RowWriter {
 
 impl RowWriter {
     pub(crate) async fn create(
-        client: Client,
-        change_log: Option<Arc<ChangeLogDescription>>,
+        database: LogicalDatabase<'_>,
+        keeps_past_states: bool,
     ) -> Result<Self> {
-        let script = format!("{}{SUPPRESS_TRIGGERS}", include_str!("origin.sql"));
-        client.batch_execute(&script).await.describe_sql("create a replication origin")?;
-        let executor = Executor::create(client, Output::CheckedCount).await?;
+        let (client, change_log) =
+            (database.connect_as_admin().await?, database.change_log.cloned());
+        let settings = if keeps_past_states {
+            "SET synchronous_commit = off;"
+        } else {
+            include_str!("origin.sql")
+        };
+        let script = format!("{settings}{SUPPRESS_TRIGGERS}");
+        client.batch_execute(&script).await.describe_sql("prepare the session of a row writer")?;
+        let mut executor = Executor::create(client, Output::CheckedCount).await?;
+        executor.replaces_truncations = keeps_past_states;
+        executor.schema_prefix = crate::format_schema_prefix(database.name);
         Ok(Self { executor, change_log, has_triggers: None, is_interrupted: false })
+    }
+
+    /// Creates a writer for a copy of the follower, in which no trigger fires and nothing is altered.
+    /// `client` must be a superuser's.
+    pub async fn create_for_standby(client: Client) -> Result<Self> {
+        let executor = Executor::create(client, Output::CheckedCount).await?;
+        Ok(Self { executor, change_log: None, has_triggers: Some(false), is_interrupted: false })
+    }
+
+    /// The writer's session.
+    pub fn client(&self) -> &Client {
+        &self.executor.client
     }
 
     /// Applies production's `transactions`. An update sets only the columns that it changed, and
@@ -107,7 +132,7 @@ impl RowWriter {
     /// were added to this database before the writer's first call.
     pub async fn apply_logged(
         &mut self,
-        transactions: &[LoggedTransaction],
+        transactions: &[impl Borrow<LoggedTransaction>],
     ) -> Result<(), StatementError> {
         self.undo_and_apply(&[], transactions).await
     }
@@ -117,15 +142,15 @@ impl RowWriter {
     pub async fn undo_and_apply(
         &mut self,
         undone_rows: &[RowChange],
-        transactions: &[LoggedTransaction],
+        transactions: &[impl Borrow<LoggedTransaction>],
     ) -> Result<(), StatementError> {
-        let changes = transactions.iter().flat_map(|transaction| &transaction.changes);
+        let changes = transactions.iter().flat_map(|transaction| &transaction.borrow().changes);
         let rows = (undone_rows.iter().rev().map(|row| (row, &[][..])))
             .chain(changes.map(|change| (&change.row, &change.unchanged_columns[..])));
         let writes = self.convert_rows(rows.collect(), undone_rows.len()).await?;
         // A trigger can read any row, so it needs production's order.
         if self.has_triggers == Some(false) {
-            let groups = plan_batches(&writes, &self.executor.targets, Assignment::ChangedColumns);
+            let groups = plan_batches(&writes, &self.executor.targets, UpdateScope::ChangedColumns);
             match self.execute_transaction(HIDDEN, &groups, &writes).await {
                 Err(error) if !error.is_lock_timeout() => {}
                 result => return result,
@@ -148,6 +173,26 @@ impl RowWriter {
              SELECT pg_logical_emit_message(true, '{LABEL_PREFIX}', text '{label}')"
         );
         self.execute_serially((&prologue, &format!("COMMIT; {RESTORE_ORIGIN}")), &writes).await
+    }
+
+    /// Like [`apply_logged`](Self::apply_logged), with a subtransaction for each of `transactions`.
+    /// Returns the value of `query` after each.
+    pub async fn apply_in_subtransactions(
+        &mut self,
+        transactions: &[Arc<LoggedTransaction>],
+        query: &str,
+    ) -> Result<Vec<String>, StatementError> {
+        let mut parts = Vec::with_capacity(transactions.len());
+        for transaction in transactions {
+            let rows = transaction.changes.iter().map(|it| (&it.row, &it.unchanged_columns[..]));
+            parts.push(self.convert_rows(rows.collect(), 0).await?);
+        }
+        if self.has_triggers == Some(false)
+            && let Ok(values) = self.execute_subtransactions(&parts, plan_batches, query).await
+        {
+            return Ok(values);
+        }
+        self.execute_subtransactions(&parts, plan_serially, query).await
     }
 
     /// Whether any trigger fires for production's rows.
@@ -219,10 +264,28 @@ impl RowWriter {
         delimiters: (&str, &str),
         writes: &[Write<'_>],
     ) -> Result<(), StatementError> {
-        let groups = plan_serially(writes, &self.executor.targets, Assignment::ChangedColumns);
+        let groups = plan_serially(writes, &self.executor.targets, UpdateScope::ChangedColumns);
         let result = self.execute_transaction(delimiters, &groups, writes).await;
         // The service may have altered the table.
         result.inspect_err(|_| self.executor.clear_caches())
+    }
+
+    async fn execute_subtransactions(
+        &mut self,
+        parts: &[Vec<Write<'_>>],
+        plan_groups: fn(&[Write<'_>], &[Target], UpdateScope) -> Vec<Group>,
+        query: &str,
+    ) -> Result<Vec<String>, StatementError> {
+        let targets = &self.executor.targets;
+        let plans = parts.iter().map(|it| plan_groups(it, targets, UpdateScope::ChangedColumns));
+        let (plans, mut executions) = (Vec::from_iter(plans), Vec::with_capacity(parts.len()));
+        for (groups, writes) in plans.iter().zip(parts) {
+            executions.push(self.executor.prepare_groups(groups, writes).await?);
+        }
+        self.is_interrupted = true;
+        let result = self.executor.execute_subtransactions(&executions, query).await;
+        self.is_interrupted = false;
+        result
     }
 
     async fn execute_transaction(

@@ -23,7 +23,7 @@ pub(super) struct Write<'a> {
 
 /// Which columns an update sets.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Assignment {
+pub(super) enum UpdateScope {
     /// Those whose old and new values differ.
     ChangedColumns,
     /// All that have a new value, because the old values are unknown.
@@ -94,19 +94,19 @@ impl<'a> Write<'a> {
     }
 
     /// Returns `None` if there is nothing to set.
-    fn compute_shape(&self, target: &Target, assignment: Assignment) -> Option<Shape> {
+    fn compute_shape(&self, target: &Target, scope: UpdateScope) -> Option<Shape> {
         let is_stored = |&index: &usize| {
             !target.has_column_that(index, |column| column.is_computed)
                 && !self.unchanged_columns.contains(&(index as u16))
         };
         let stored_columns = (0..target.columns.len()).filter(is_stored);
         let is_fixed = |index| target.has_column_that(index, |column| column.is_always_identity);
-        let mut assigned_columns: Vec<_> = match (self.operation, assignment) {
+        let mut assigned_columns: Vec<_> = match (self.operation, scope) {
             (RowOperation::Insert, _) => stored_columns.clone().collect(),
-            (RowOperation::Update, Assignment::ChangedColumns) => (stored_columns.clone())
+            (RowOperation::Update, UpdateScope::ChangedColumns) => (stored_columns.clone())
                 .filter(|&index| self.old_values[index] != self.new_values[index])
                 .collect(),
-            (RowOperation::Update, Assignment::AllColumns) => (stored_columns.clone())
+            (RowOperation::Update, UpdateScope::AllColumns) => (stored_columns.clone())
                 .filter(|&index| {
                     let old_value = &self.old_values[index];
                     !is_fixed(index) || old_value.is_some() && *old_value != self.new_values[index]
@@ -125,9 +125,9 @@ impl<'a> Write<'a> {
             _ if target.is_key_unique => target.key.clone(),
             _ => stored_columns.filter(|&index| target.columns[index].is_some()).collect(),
         };
-        let omitted_columns = match assignment {
-            Assignment::AllColumns => self.unchanged_columns.to_vec(),
-            Assignment::ChangedColumns => Vec::new(),
+        let omitted_columns = match scope {
+            UpdateScope::AllColumns => self.unchanged_columns.to_vec(),
+            UpdateScope::ChangedColumns => Vec::new(),
         };
         Some(Shape {
             operation: self.operation,
@@ -157,12 +157,12 @@ impl<'a> Write<'a> {
 pub(super) fn plan_serially(
     writes: &[Write<'_>],
     targets: &[Target],
-    assignment: Assignment,
+    scope: UpdateScope,
 ) -> Vec<Group> {
     let mut groups: Vec<Group> = Vec::new();
     for (index, write) in writes.iter().enumerate() {
         let target_index = write.target_index;
-        let Some(shape) = write.compute_shape(&targets[target_index], assignment) else { continue };
+        let Some(shape) = write.compute_shape(&targets[target_index], scope) else { continue };
         match groups.last_mut() {
             // Tables that reference each other can only be truncated together.
             Some(last) if shape.operation == RowOperation::Truncate && last.shape == shape => {
@@ -179,10 +179,10 @@ pub(super) fn plan_serially(
 pub(super) fn plan_batches(
     writes: &[Write<'_>],
     targets: &[Target],
-    assignment: Assignment,
+    scope: UpdateScope,
 ) -> Vec<Group> {
     if writes.iter().any(|write| write.operation == RowOperation::Truncate) {
-        return plan_serially(writes, targets, assignment);
+        return plan_serially(writes, targets, scope);
     }
     // Groups are executed by stage. These hold the first stage after the last write of a row, and
     // of a table without a unique key.
@@ -193,7 +193,7 @@ pub(super) fn plan_batches(
     let mut groups = HashMap::<(usize, usize, Shape), Vec<usize>>::default();
     for (index, write) in writes.iter().enumerate() {
         let target = &targets[write.target_index];
-        let Some(shape) = write.compute_shape(target, assignment) else { continue };
+        let Some(shape) = write.compute_shape(target, scope) else { continue };
         let stage = if target.is_key_unique {
             let keys = write.hash_keys(target);
             let stage =

@@ -12,7 +12,7 @@ use tokio_postgres::{Client, Row};
 
 use super::StatementError;
 use super::executor::Executor;
-use super::plan::{Assignment, Group, Write, plan_batches, plan_serially};
+use super::plan::{Group, UpdateScope, Write, plan_batches, plan_serially};
 use super::sql::Output;
 use crate::changes::read_table_schema;
 use crate::decoding::TableName;
@@ -59,10 +59,10 @@ impl SourceWriter {
             true => "RELEASE batch; SAVEPOINT batch",
             false => "BEGIN; SAVEPOINT batch",
         };
-        let mut groups = plan_batches(&writes, &self.executor.targets, Assignment::AllColumns);
+        let mut groups = plan_batches(&writes, &self.executor.targets, UpdateScope::AllColumns);
         let mut result = self.execute_groups(prologue, &groups, &writes).await?;
         if result.as_ref().is_err_and(|error| !matches!(error, StatementError::ImagesTooLarge)) {
-            groups = plan_serially(&writes, &self.executor.targets, Assignment::AllColumns);
+            groups = plan_serially(&writes, &self.executor.targets, UpdateScope::AllColumns);
             result = self.execute_groups("", &groups, &writes).await?;
         }
         let results = result?;

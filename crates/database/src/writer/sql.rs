@@ -66,6 +66,11 @@ pub(super) fn format_statement(
     let image = format_image(target, shape, "target");
     let (statement, position, old_image, new_image) = match shape.operation {
         RowOperation::Insert => {
+            // The follower must have production's values, so only a shadow database takes placeholders.
+            for (name, value) in target.placeholders.iter().filter(|_| output != Output::Images) {
+                names.push(name);
+                values.push(value.clone());
+            }
             let names =
                 if names.is_empty() { String::new() } else { format!("({})", names.join(", ")) };
             let statement = format!(
@@ -101,6 +106,16 @@ pub(super) fn format_statement(
              HAVING count(*) <> {row_count}"
         ),
     })
+}
+
+/// Returns a statement that empties `tables`.
+pub(super) fn format_truncation(tables: impl Iterator<Item = String>, uses_delete: bool) -> String {
+    if !uses_delete {
+        return format!("TRUNCATE {}", Vec::from_iter(tables).join(", "));
+    }
+    let deletes =
+        tables.enumerate().map(|(index, rows)| format!("deleted_{index} AS (DELETE FROM {rows})"));
+    format!("WITH {} SELECT WHERE false", Vec::from_iter(deletes).join(", "))
 }
 
 /// Adds to each row of `source` the `location` of a distinct stored row that has all of its old values.
@@ -150,15 +165,9 @@ fn format_lookup(
         let mut condition = String::from("true");
         for (number, &index) in (shape.assigned_columns.len() + 1..).zip(&shape.matched_columns) {
             let column = target.get_column(index)?;
-            let (name, value) =
-                (format!("{alias}.{}", column.quoted_name), format!("source.value_{number}"));
-            if target.key.contains(&index) {
-                let operator = &column.equality_operator;
-                condition += &format!(" AND {name} {operator} {value}::{}", column.base_type);
-            } else if !has_only_key {
-                // Not every type has an equality operator.
-                let value = format!("{value}::{}::text", column.declared_type);
-                condition += &format!(" AND {name}::text IS NOT DISTINCT FROM {value}");
+            let (value, is_key) = (format!("source.value_{number}"), target.key.contains(&index));
+            if is_key || !has_only_key {
+                condition += &format!(" AND {}", column.format_equality(alias, &value, is_key));
             }
         }
         Ok::<_, StatementError>(condition)

@@ -13,10 +13,14 @@ pub(super) struct Target {
     pub(super) supplied: Arc<TableSchema>,
     pub(super) quoted_name: String,
     pub(super) is_partitioned: bool,
+    /// `ON CONFLICT` fails on such a table.
+    pub(super) has_deferrable_index: bool,
     /// One for each supplied column. `None` if the table lacks it.
     pub(super) columns: Vec<Option<TargetColumn>>,
     /// Whether the table has a stored column that is not supplied.
     pub(super) has_added_column: bool,
+    /// The quoted name and an SQL literal for each column that is not supplied, and that an insert must set.
+    pub(super) placeholders: Vec<(String, String)>,
     /// The indexes of the columns by which a row is looked up.
     pub(super) key: Vec<usize>,
     /// Otherwise a row is identified by all of its supplied values.
@@ -66,6 +70,7 @@ impl Target {
             supplied: supplied.clone(),
             quoted_name: format!("{}.{}", quote_identifier(schema), quote_identifier(name)),
             is_partitioned: first_row.get("is_partitioned"),
+            has_deferrable_index: first_row.get("has_deferrable_index"),
             columns: (columns.iter())
                 .map(|column| find_row(&column.name).map(TargetColumn::from_row))
                 .collect(),
@@ -75,6 +80,13 @@ impl Target {
                     find_index(&name).is_none() && !row.get::<_, bool>("is_computed")
                 })
             }),
+            placeholders: Vec::from_iter(column_rows.iter().filter_map(|row| {
+                let name =
+                    row.get::<_, Option<&str>>("name").filter(|it| find_index(it).is_none())?;
+                let (literal, base_type) =
+                    (row.get::<_, Option<&str>>("placeholder")?, row.get::<_, &str>("base_type"));
+                Some((quote_identifier(name), format!("{literal}::{base_type}")))
+            })),
             is_key_unique: unique_key.is_some(),
             key: unique_key.unwrap_or(declared_key),
         })
@@ -112,6 +124,18 @@ impl TargetColumn {
             is_always_identity: row.get("is_always_identity"),
             has_text_cast: row.get("has_text_cast"),
             equality_operator: row.get::<_, Option<_>>("equality_operator").unwrap_or("=".into()),
+        }
+    }
+
+    /// Returns the condition that this column of `alias` equals `value`, an expression of type `text`.
+    pub(super) fn format_equality(&self, alias: &str, value: &str, is_key: bool) -> String {
+        let Self { quoted_name: name, declared_type, base_type, equality_operator, .. } = self;
+        match is_key {
+            true => format!("{alias}.{name} {equality_operator} {value}::{base_type}"),
+            // Not every type has an equality operator.
+            false => {
+                format!("{alias}.{name}::text IS NOT DISTINCT FROM {value}::{declared_type}::text")
+            }
         }
     }
 

@@ -1,6 +1,4 @@
 //! Times the rewriting, comparison and summary of one request, once the noise profile is learned.
-//!
-//! A request that its screening does not match is compared in further rounds, as on a worker.
 
 use std::hint::black_box;
 use std::sync::Arc;
@@ -10,13 +8,6 @@ use shadowtee_capture::*;
 use shadowtee_diff::*;
 use shadowtee_masking::{Key, Masker, Policy};
 use shadowtee_verdict::{RunSummary, VerdictKind};
-
-const LIMITS: RoundLimits = RoundLimits {
-    max_round_count: 64,
-    measuring: Measuring::IfDue,
-    shown_fields: Vec::new(),
-    were_sides_equal: false,
-};
 
 pub fn create_masker(policy: &str) -> Masker {
     Masker::new(&Key::from_bytes([7; 32]), &Policy::parse(policy).unwrap())
@@ -96,15 +87,15 @@ impl Benchmark {
 
     fn build_round(&self, [control, candidate]: [&Outcome; 2], input_id: u64) -> Round {
         Round {
-            follows_requests: false,
             has_running_clock: false,
             production: self.build_production(),
             identifiers: SessionIdentifiers::default(),
             candidate: observe(candidate),
-            control: Some(observe(control)),
+            control: observe(control),
             input_id,
             has_new_processes: true,
             is_clock_exact: true,
+            virtual_latencies: None,
             has_full_wait: true,
         }
     }
@@ -112,13 +103,18 @@ impl Benchmark {
     /// Shows `comparator` two executions of the control with different inputs.
     fn learn_noise(&self, comparator: &Comparator) {
         let round = self.build_round([&self.control; 2], 0);
-        Reexecution::new(comparator, round, Vec::new(), LIMITS)
+        Reexecution::from_first_execution(comparator, round, Vec::new(), Measuring::IfDue)
             .add_round(comparator, self.build_round([&self.repetition; 2], 1));
     }
 
     fn repeat_rounds(&self, comparator: &Comparator) -> Reexecution {
         let build_round = || self.build_round([&self.repetition, &self.candidate], 1);
-        let mut reexecution = Reexecution::new(comparator, build_round(), Vec::new(), LIMITS);
+        let mut reexecution = Reexecution::from_first_execution(
+            comparator,
+            build_round(),
+            Vec::new(),
+            Measuring::IfDue,
+        );
         while reexecution.get_repetition().is_some() {
             reexecution.add_round(comparator, build_round());
         }
@@ -132,13 +128,7 @@ impl Benchmark {
         summary: &mut RunSummary,
     ) {
         black_box(comparator.rewrite_request(session, &self.capture));
-        let [candidate, control] = [&self.candidate, &self.control].map(observe);
-        let mut screening =
-            comparator.screen_request(session, self.build_production(), &candidate, Some(&control));
-        let comparison = match comparator.is_screened_match(&mut screening) {
-            true => comparator.conclude_screening(screening, None),
-            false => self.repeat_rounds(comparator).finish(comparator, session),
-        };
+        let comparison = self.repeat_rounds(comparator).finish(comparator, session);
         assert_eq!(comparison.verdict.kind, self.expected, "{:?}", comparison.verdict.differences);
         summary.add(&comparison);
     }

@@ -9,13 +9,14 @@ use std::collections::{BTreeSet, HashMap};
 use shadowtee_capture::{Capture, Exchange, Failure, Outcome, Request, UNENDED_STREAM_HEADER};
 use shadowtee_verdict::{Channel, DifferenceKind};
 
+use super::credential::hash_signatures;
 use super::message::{are_headers_equal, build_headers, is_side_only_field};
 use crate::body::{
     Format, decode, decode_message_body, describe_byte_order_mark, elide_json_bodies, parse_form,
 };
 use crate::identifier::{FieldName, looks_random};
 use crate::input::{CallAnswer, Effect, ObservedCall, is_safe_method};
-use crate::pair::Pair;
+use crate::pair::{Pair, TimeTolerance};
 use crate::scope::{Scope, Settings};
 use crate::text::{Term, align_terms};
 use crate::value::Value;
@@ -23,6 +24,7 @@ use crate::walk::{Operand, Walker};
 
 /// Follows the template of a call that a stub or a context-free recording answered.
 pub(crate) const SHARED_CALL_SUFFIX: &str = "#shared";
+const SIGNATURE_FIELD: &str = " headers.authorization.(signature).(credential)";
 const IDEMPOTENCY_HEADERS: &[&str] =
     &["idempotency-key", "x-idempotency-key", "paypal-request-id", "i-twilio-idempotency-token"];
 
@@ -296,11 +298,15 @@ impl Pair<'_> {
             actual_calls.iter_mut().for_each(Call::remove_unended_stream_header);
         }
         let [expected_refusals, actual_refusals] = [reference, actual].map(Calls::list_refusals);
+        // A signature can cover the time.
+        let compares_signatures = matches!(self.time_tolerance, TimeTolerance::Nowhere);
+        let checks = CallChecks { compares_counts: true, compares_signatures };
         self.walk(Channel::Calls, |walker| {
-            walk_calls(walker, &expected_calls, &actual_calls, true);
-            walk_calls(walker, &expected_stubbed, &actual_stubbed, true);
+            walk_calls(walker, &expected_calls, &actual_calls, checks);
+            walk_calls(walker, &expected_stubbed, &actual_stubbed, checks);
             // A cache in the process decides which requests make these, so only pairs are compared.
-            walk_calls(walker, &expected_shared, &actual_shared, false);
+            let checks = CallChecks { compares_counts: false, ..checks };
+            walk_calls(walker, &expected_shared, &actual_shared, checks);
             for &destination in actual_refusals.difference(&expected_refusals) {
                 let add = |walker: &mut Walker| {
                     walker.add(DifferenceKind::Refused, None, describe("refused"));
@@ -336,11 +342,17 @@ fn describe_count<'v>(call_count: usize) -> Option<Operand<'v>> {
     describe(format!("{call_count} {}", if call_count == 1 { "call" } else { "calls" }))
 }
 
+#[derive(Clone, Copy)]
+struct CallChecks {
+    compares_counts: bool,
+    compares_signatures: bool,
+}
+
 fn walk_calls<'v>(
     walker: &mut Walker<'_, 'v>,
     expected: &'v [Call<'v>],
     actual: &'v [Call<'v>],
-    compares_counts: bool,
+    CallChecks { compares_counts, compares_signatures }: CallChecks,
 ) {
     let mut labels: Vec<&str> = expected.iter().chain(actual).map(|call| &*call.label).collect();
     labels.sort_unstable();
@@ -382,8 +394,19 @@ fn walk_calls<'v>(
                 let trees = (&left[left_index].tree, &right[right_index].tree);
                 walker.descend(&[" "], |walker| walker.compare(trees.0, trees.1));
                 walk_retries(walker, left[left_index], right[right_index]);
+                if compares_signatures {
+                    walk_signatures(walker, [left[left_index].request, right[right_index].request]);
+                }
             }
         });
+    }
+}
+
+fn walk_signatures(walker: &mut Walker, calls: [&Request; 2]) {
+    if let Some(hashes) = hash_signatures(calls).filter(|[left, right]| left != right) {
+        let [expected, actual] = hashes.map(|hash| describe(format!("{hash:016x}")));
+        let add = |walker: &mut Walker| walker.add(DifferenceKind::Changed, expected, actual);
+        walker.descend(&[SIGNATURE_FIELD], add);
     }
 }
 

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use shadowtee_capture::Request;
 use shadowtee_masking::jwt::find_jwts;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::message::is_tracing_header;
 use crate::body::{Format, decode};
 use crate::pair::decode_jwt_claims;
 use crate::value::Value;
@@ -49,12 +51,26 @@ fn hash_parameters(credential: &str) -> Option<BTreeMap<String, u64>> {
     (hashes.len() > 1).then_some(hashes)
 }
 
+/// Returns the scheme of a header's value in lower case, and the credential that follows it.
+fn split_scheme(text: &str) -> (String, &str) {
+    let (scheme, credential) = text.trim().split_once(' ').unwrap_or(("", text.trim()));
+    (scheme.to_ascii_lowercase(), credential)
+}
+
+fn is_signature_parameter(name: &str) -> bool {
+    SIGNATURE_PARAMETER_PARTS.iter().any(|part| name.contains(part))
+}
+
+fn is_signature(scheme: &str, credential: &str) -> bool {
+    SIGNING_SCHEME_PARTS.iter().any(|part| scheme.contains(part))
+        || hash_parameters(credential)
+            .is_some_and(|it| it.keys().any(|it| is_signature_parameter(it)))
+}
+
 /// Returns the part of `credential` that is the same in every call. A signature covers the call's time
 /// and bytes, so of that only the key's identifier in AWS Signature Version 4 counts.
 fn get_identity<'a>(scheme: &str, credential: &'a str) -> &'a str {
-    let has_signature_parameter = (hash_parameters(credential).iter().flat_map(BTreeMap::keys))
-        .any(|name| SIGNATURE_PARAMETER_PARTS.iter().any(|part| name.contains(part)));
-    if !has_signature_parameter && !SIGNING_SCHEME_PARTS.iter().any(|part| scheme.contains(part)) {
+    if !is_signature(scheme, credential) {
         return credential.trim();
     }
     credential.strip_prefix("Credential=").and_then(|it| it.split('/').next()).unwrap_or_default()
@@ -64,8 +80,7 @@ fn get_identity<'a>(scheme: &str, credential: &'a str) -> &'a str {
 /// parameters, that covers the names of the claims or parameters, and each has a hash of its own under `.NAME`.
 pub(super) fn hash_credential(value: &[u8]) -> BTreeMap<String, u64> {
     let text = String::from_utf8_lossy(value);
-    let (scheme, credential) = text.trim().split_once(' ').unwrap_or(("", text.trim()));
-    let scheme = scheme.to_ascii_lowercase();
+    let (scheme, credential) = split_scheme(&text);
     let identity = get_identity(&scheme, credential);
     let claims = hash_claims(identity).or_else(|| hash_parameters(identity));
     let names = claims.as_ref().map(|claims| String::from_iter(claims.keys().cloned()));
@@ -73,4 +88,23 @@ pub(super) fn hash_credential(value: &[u8]) -> BTreeMap<String, u64> {
     let mut hashes = claims.unwrap_or_default();
     hashes.insert(String::new(), xxh3_64_with_seed(scheme.as_bytes(), seed));
     hashes
+}
+
+/// Returns a hash of the signature in the `authorization` header of each of `calls`, if all that it can cover
+/// is equal in both. Equal keys then give equal signatures, unless the algorithm is randomized.
+pub(super) fn hash_signatures(calls: [&Request; 2]) -> Option<[u64; 2]> {
+    let [left, right] = calls.map(|call| call.headers.get("authorization"));
+    let values = [left?, right?];
+    let [left, right] = [0, 1].map(|index| {
+        let (call, text) = (calls[index], String::from_utf8_lossy(values[index]));
+        let (scheme, credential) = split_scheme(&text);
+        let mut parameters = hash_parameters(credential).unwrap_or_default();
+        // A list of the signed headers is an input.
+        parameters.retain(|name, _| !is_signature_parameter(name) || name.ends_with("headers"));
+        let mut headers = Vec::from_iter(call.headers.iter());
+        headers.retain(|(name, _)| *name != "authorization" && !is_tracing_header(name));
+        let content = (&call.method, &call.authority, &call.target, &call.body);
+        is_signature(&scheme, credential).then_some((scheme, parameters, headers, content))
+    });
+    (left? == right?).then(|| values.map(xxh3_64))
 }

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use shadowtee_capture::{Headers, UNEXPIRED_TIMEOUT_HEADER};
+use shadowtee_capture::{Headers, PREVIOUS_SESSION_HEADER, UNEXPIRED_TIMEOUT_HEADER};
 use shadowtee_verdict::Channel;
 
 use super::credential::hash_credential;
@@ -26,6 +26,8 @@ const FORWARDED_IDENTITY_HEADERS: &[&str] = &[
 pub const UNACCEPTED_ENCODING: &str = "unaccepted-content-encoding";
 /// The header in which the caller gives the compression that it has removed from a side's call.
 pub const CALL_ENCODING: &str = "decoded-content-encoding";
+/// The header by which the caller marks a side's call whose signature no secret of that side verifies.
+pub const INVALID_SIGNATURE: &str = "invalid-signature";
 
 /// Whether no side can have production's value in `field`.
 pub(crate) fn is_side_only_field(field: &str) -> bool {
@@ -37,7 +39,9 @@ pub(crate) fn is_side_only_field(field: &str) -> bool {
 
 /// Whether `field` is a header with which a side's call is marked, and which the candidate may lack.
 pub(crate) fn is_call_marker(field: &str) -> bool {
-    field.ends_with(UNEXPIRED_TIMEOUT_HEADER) || field.ends_with(CALL_ENCODING)
+    [UNEXPIRED_TIMEOUT_HEADER, CALL_ENCODING, INVALID_SIGNATURE]
+        .iter()
+        .any(|it| field.ends_with(it))
 }
 
 pub(crate) fn is_unaccepted_encoding(field: &str) -> bool {
@@ -62,7 +66,8 @@ fn is_incidental(name: &str) -> bool {
         &["proxy-", "x-envoy-", "x-forwarded-", "x-ratelimit-", "x-stainless-", "x-stripe-client-"];
     matches!(
         name,
-        "accept-encoding"
+        PREVIOUS_SESSION_HEADER
+            | "accept-encoding"
             | "age"
             | "alt-svc"
             | "amz-sdk-request"

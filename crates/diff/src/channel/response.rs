@@ -10,7 +10,7 @@ use crate::body::{
     Format, decode, decode_message_body, describe_byte_order_mark, elide_json_bodies,
     get_message_format,
 };
-use crate::deviation::{Deviation, render_value};
+use crate::deviation::{Deviation, ValueSummary};
 use crate::pair::Pair;
 use crate::value::Value;
 
@@ -46,7 +46,8 @@ impl Pair<'_> {
             false => Default::default(),
         };
         let trees = responses.map(|response| build_tree(bodies.next(), response, has_other_head));
-        self.has_equal_body = left.body == right.body;
+        // The entity tag of a 304 is that of a body which it omits.
+        self.has_equal_body = left.body == right.body && right.status != 304;
         self.has_html_body = get_message_format(&right.headers, &right.body) == Format::Html;
         self.walk(Channel::Response, |walker| walker.compare(&trees[0], &trees[1]));
     }
@@ -67,13 +68,11 @@ impl Pair<'_> {
         if expected_status != status && self.scope.use_rule(RuleAction::Ignore, "status").is_none()
         {
             self.findings.deviations.push(Deviation {
-                is_cleared_boolean: false,
-                is_unverified_digest: false,
                 channel: Channel::Response,
                 field: "status".into(),
                 kind: actual.response().map_or(DifferenceKind::Failed, |_| DifferenceKind::Changed),
-                reference: Some(render_value(&expected_status)),
-                actual: Some(render_value(&status)),
+                reference: Some(ValueSummary::new(&expected_status)),
+                actual: Some(ValueSummary::new(&status)),
                 terms: Vec::new(),
             });
         }

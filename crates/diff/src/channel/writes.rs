@@ -89,7 +89,8 @@ impl Pair<'_> {
             let mut latest_indexes = HashMap::default();
             for (left, right, label) in pairs {
                 let (write, other) = (writes[0][left], writes[1][right]);
-                let entry = (&write.source, &write.target, &write.key, &other.target, &other.key);
+                let entry =
+                    [write, other].map(|it| (&it.source, &it.target, &it.key, it.order_group));
                 let latest = latest_indexes.entry(entry).or_insert((right, left));
                 if right >= latest.0 {
                     *latest = (right, left);

@@ -19,25 +19,22 @@ use crate::value::is_digits;
 const MIN_TOKEN_LENGTH: usize = 4;
 
 /// Adds to `session` the identifiers in `reference`, the findings between production and the
-/// control. `candidate` has those between the control and the candidate. In a run without a control,
-/// `reference` is about the candidate.
+/// control. `candidate` has those between the control and the candidate.
 pub(crate) fn learn_identifiers(
     scope: &Scope,
     session: &mut SessionState,
     production: &Production,
     reference: &Findings,
-    candidate: Option<&Findings>,
+    candidate: &Findings,
 ) {
     if reference.deviations.is_empty() && reference.credentials.is_empty() {
         return;
     }
     let mut counterparts = HashMap::<&str, &str>::default();
-    if let Some(candidate) = candidate {
-        let terms = candidate.deviations.iter().flat_map(|deviation| &deviation.terms);
-        counterparts.extend(terms.map(|term| (&*term.reference, &*term.actual)));
-        let values = candidate.credentials.iter().chain(&candidate.new_keys);
-        counterparts.extend(values.map(|(control, candidate)| (&**control, &**candidate)));
-    }
+    let terms = candidate.deviations.iter().flat_map(|deviation| &deviation.terms);
+    counterparts.extend(terms.map(|term| (&*term.reference, &*term.actual)));
+    let values = candidate.credentials.iter().chain(&candidate.new_keys);
+    counterparts.extend(values.map(|(control, candidate)| (&**control, &**candidate)));
     // The sides do not deviate in a value that is equal, or whose counterpart is known already.
     let find_known = |session: &SessionState, control: &str| {
         let known = session

@@ -121,15 +121,23 @@ impl SessionState {
         self.mappings().len()
     }
 
-    /// Gives the candidate the control's value of each identifier.
-    pub fn copy_control_values(&mut self) {
-        let data = self.data_mut();
-        for (mapping, tags) in data.mappings.iter_mut().zip(data.tags.chunks_mut(TAG_LENGTH)) {
-            let control = mapping.get_shadow_value(Side::Control);
-            mapping.text = [mapping.production(), control, control].concat().into();
-            tags[get_column(Side::Candidate)] = tags[get_column(Side::Control)];
+    /// Iterates over production's value of each identifier.
+    pub fn list_production_values(&self) -> impl Iterator<Item = &str> {
+        self.mappings().iter().map(Mapping::production)
+    }
+
+    /// Forgets each identifier whose value in production `is_retained` rejects.
+    pub fn retain_mappings(&mut self, mut is_retained: impl FnMut(&str) -> bool) {
+        let Some(data) = &mut self.0 else { return };
+        let (mappings, tags) = (std::mem::take(&mut data.mappings), std::mem::take(&mut data.tags));
+        for (mapping, tag) in mappings.into_iter().zip(tags.chunks(TAG_LENGTH)) {
+            if is_retained(mapping.production()) {
+                data.mappings.push(mapping);
+                data.tags.extend(tag);
+            } else {
+                data.mapping_bytes -= mapping.text.len();
+            }
         }
-        data.mapping_bytes = data.mappings.iter().map(|mapping| mapping.text.len()).sum();
     }
 
     pub(crate) fn data(&self) -> Option<&SessionData> {

@@ -1,7 +1,8 @@
 //! Recognizes a field in which a service reports how long it took.
 //!
 //! Such a value changes with the candidate's speed, which the control's executions cannot show. The
-//! latencies do: the two values differ by as much as the two sides' latencies.
+//! latencies do: the two values differ by as much as the two sides' latencies. In virtual time that holds exactly,
+//! so a value that is constant in the control must fit the virtual latencies up to its rounding.
 
 use std::time::Duration;
 
@@ -12,6 +13,16 @@ use crate::scope::Scope;
 
 /// The least latency of this many rounds is hardly affected by load.
 const MIN_ROUND_COUNT: usize = 6;
+/// The latencies of equal code differ by less than this, so they fit a smaller change of a constant by chance.
+const MIN_CONSTANT_CHANGE_SECONDS: f64 = 0.01;
+/// A value that is a small part of its latency must change by as much as that, within this share.
+const MAX_RELATIVE_ERROR: f64 = 0.1;
+/// A value must fit the virtual latencies in this many rounds. A busy sandbox can add time to the others.
+const MIN_EXACT_ROUND_COUNT: usize = 3;
+/// Rounding excuses at most this share of a change.
+const MAX_ROUNDING_SHARE: f64 = 0.2;
+/// A service can read a clock that is this much ahead of the virtual time.
+const CLOCK_ERROR_SECONDS: f64 = 50e-6;
 const UNITS_PER_SECOND: [f64; 4] = [1.0, 1e3, 1e6, 1e9];
 
 /// Parses an unsigned decimal number, which a unit such as `ms` may follow.
@@ -29,7 +40,11 @@ pub(super) fn parse_quantities(deviation: &Deviation) -> Option<[f64; 2]> {
 }
 
 /// Each sample has the control's and the candidate's value, and their latencies.
-fn follows_latency(samples: &[([f64; 2], [Duration; 2])], units_per_second: f64) -> bool {
+fn follows_latency(
+    samples: &[([f64; 2], [Duration; 2])],
+    units_per_second: f64,
+    min_change: f64,
+) -> bool {
     // For each side, the least reported time, and the least time that is not reported.
     let [control, candidate] = [0, 1].map(|side| {
         samples.iter().fold([f64::INFINITY; 2], |least, (values, latencies)| {
@@ -40,28 +55,63 @@ fn follows_latency(samples: &[([f64; 2], [Duration; 2])], units_per_second: f64)
     let change = (control[0] - candidate[0]).abs();
     // A duration that is rounded up can exceed the latency.
     let rounding_error = (0.5 / units_per_second).min(0.0005);
-    [control[1], candidate[1]].iter().all(|rest| (-rounding_error..change).contains(rest))
-        && (control[1] - candidate[1]).abs() < change / 2.0
+    let (rests, error) = ([control[1], candidate[1]], (control[1] - candidate[1]).abs());
+    let is_main_part = rests.iter().all(|&rest| rest < change) && error < change / 2.0;
+    let is_close = change >= MIN_CONSTANT_CHANGE_SECONDS && error < change * MAX_RELATIVE_ERROR;
+    change >= min_change
+        && rests.iter().all(|&rest| rest >= -rounding_error)
+        && (is_main_part || is_close)
+}
+
+/// Whether the two values of `deviation` differ as the sides' virtual `latencies` do, up to their rounding.
+fn follows_virtual_latency(
+    deviation: &Deviation,
+    latencies: [Duration; 2],
+    units_per_second: f64,
+) -> bool {
+    let Some(values) = parse_quantities(deviation) else { return false };
+    let term = &deviation.terms[0];
+    let decimal_counts = [&term.reference, &term.actual].map(|text| {
+        text.split_once('.').map_or(0, |(_, it)| it.bytes().take_while(u8::is_ascii_digit).count())
+    });
+    let resolution =
+        0.1_f64.powi(decimal_counts[0].min(decimal_counts[1]) as i32) / units_per_second;
+    let change = latencies[0].abs_diff(latencies[1]).as_secs_f64();
+    let tolerance = (resolution + CLOCK_ERROR_SECONDS).min(change * MAX_ROUNDING_SHARE);
+    let rests = [0, 1].map(|side| latencies[side].as_secs_f64() - values[side] / units_per_second);
+    (rests[0] - rests[1]).abs() < tolerance && rests.iter().all(|&rest| rest > -tolerance)
 }
 
 impl Scope<'_> {
-    /// Learns the random fields in which the sides of `rounds` differ as their latencies do.
+    /// Learns the fields in which the sides of `rounds` differ as their latencies do.
     pub(crate) fn learn_durations(&self, rounds: &[Round], results: &[RoundResult]) {
         let Some(last) = results.last().filter(|_| results.len() >= MIN_ROUND_COUNT) else {
             return;
         };
         for deviation in &last.candidate {
-            let samples = rounds.iter().zip(results).map(|(round, result)| {
-                let found = result.candidate.iter().find(|other| other.is_at(deviation))?;
-                let latencies = [round.control.as_ref()?.latency, round.candidate.latency];
-                Some((parse_quantities(found)?, latencies))
+            let differences = rounds.iter().zip(results).filter_map(|(round, result)| {
+                Some((round, result.candidate.iter().find(|other| other.is_at(deviation))?))
             });
-            let samples = Vec::from_iter(samples.flatten());
-            let mut profile = self.settings.profile.borrow_mut();
-            if profile.get_variation(self.route, &deviation.field) == Some(Variation::Random)
-                && samples.len() >= MIN_ROUND_COUNT
-                && UNITS_PER_SECOND.iter().any(|&units| follows_latency(&samples, units))
-            {
+            let samples = Vec::from_iter(differences.clone().filter_map(|(round, found)| {
+                Some((parse_quantities(found)?, [round.control.latency, round.candidate.latency]))
+            }));
+            let is_random = self.profile().get_variation(self.route, &deviation.field)
+                == Some(Variation::Random);
+            let min_change = if is_random { 0.0 } else { MIN_CONSTANT_CHANGE_SECONDS };
+            let is_duration = |&units: &f64| {
+                let exact_rounds = differences.clone().filter(|(round, found)| {
+                    round
+                        .virtual_latencies
+                        .is_some_and(|it| follows_virtual_latency(found, it, units))
+                });
+                exact_rounds.count() >= MIN_EXACT_ROUND_COUNT
+                    || ((is_random || !self.settings.has_virtual_clock)
+                        && follows_latency(&samples, units, min_change))
+            };
+            if samples.len() >= MIN_ROUND_COUNT && UNITS_PER_SECOND.iter().any(is_duration) {
+                let mut profile = self.settings.profile.write();
+                // In virtual time, the control reports the same duration in each execution.
+                profile.record_variation(self.route, deviation, Variation::Random);
                 for route in [self.route, ""] {
                     profile.update_field(route, &deviation.field, |it| it.is_duration = true);
                 }

@@ -6,7 +6,7 @@ use crate::text::get_common_length;
 use crate::timestamp::Time;
 
 /// A field with more distinct values is not a choice from a set.
-const MAX_CHOICE_COUNT: usize = 8;
+pub(super) const MAX_CHOICE_COUNT: usize = 8;
 const MAX_WORD_COUNT: usize = 4;
 const MIN_FIXED_LENGTH: usize = 16;
 /// A set counts as complete once there are this many samples for each of its values.
@@ -80,7 +80,7 @@ impl ValueFormat {
                 .rposition(|byte| byte.is_ascii_punctuation() && self.max_distance.is_none());
             self.prefix.truncate(separator.map_or(0, |index| index + 1));
             let hash = xxh3_64(value.as_bytes());
-            if self.values.len() <= MAX_CHOICE_COUNT && !self.values.contains(&hash) {
+            if self.has_few_values() && !self.values.contains(&hash) {
                 self.values.push(hash);
             }
             self.sample_count += 1;
@@ -91,8 +91,11 @@ impl ValueFormat {
 
     /// Whether the values come from a small set, all of which has been seen.
     pub fn is_choice(&self) -> bool {
+        self.has_few_values() && self.sample_count >= SAMPLES_PER_CHOICE * self.values.len()
+    }
+
+    pub fn has_few_values(&self) -> bool {
         self.values.len() <= MAX_CHOICE_COUNT
-            && self.sample_count >= SAMPLES_PER_CHOICE * self.values.len()
     }
 
     /// Whether the control's `value` is one of the values that this format describes. A text can

@@ -5,12 +5,12 @@
 
 use foldhash::{HashMap, HashSet};
 use shadowtee_masking::is_uuid;
-use shadowtee_masking::jwt::find_jwts;
 use shadowtee_verdict::DifferenceKind;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::FieldProfile;
 use super::duration::parse_quantity;
+use super::format::ValueFormat;
 use super::noise::MIN_DRAW_COUNT;
 use crate::decision::Repetition;
 use crate::deviation::{ChangedTerm, Deviation};
@@ -26,8 +26,6 @@ const FIXED_CHOICE_ROUND_COUNT: usize = 16;
 const MAX_EQUAL_ROUND_COUNT: usize = 10;
 /// After this many such requests, the control's other choices are too rare for the test.
 const MAX_CHOICE_TEST_COUNT: u8 = 3;
-/// The candidate's value is the same in this many differing requests only if it has no choice.
-const MIN_STREAK_LENGTH: u32 = 32;
 /// A longer number may be a code, whose digits are independent.
 const MAX_QUANTITY: f64 = 1e12;
 /// Two random values rarely have this many equal characters in a row.
@@ -39,11 +37,13 @@ pub(crate) struct Noise {
     pub(crate) deviation: Deviation,
     /// For an array, hashes of pairs of elements that the sides have in opposite orders.
     pub(crate) inversions: Vec<u64>,
+    /// Whether a side has had one of its random terms before.
+    pub(crate) has_known_term: bool,
 }
 
 impl From<Deviation> for Noise {
     fn from(deviation: Deviation) -> Self {
-        Self { deviation, inversions: Vec::new() }
+        Self { deviation, inversions: Vec::new(), has_known_term: false }
     }
 }
 
@@ -104,10 +104,15 @@ fn list_changed_bytes(term: &ChangedTerm) -> impl Iterator<Item = (usize, Origin
     })
 }
 
+/// Returns the length of the reference's value with each of the two forms of `term`.
+fn measure_values(term: &ChangedTerm) -> [usize; 2] {
+    [&term.reference, &term.actual].map(|text| text.len() + term.margins[0] + term.margins[1])
+}
+
 /// Lists the features of the changed `terms` of one value.
 fn list_features(terms: &[ChangedTerm]) -> Vec<Feature<'_>> {
     let (mut features, mut surplus_counts) = (Vec::new(), HashMap::<&str, isize>::default());
-    for term in terms {
+    for term in terms.iter().filter(|term| !term.is_in_jwt) {
         features.push(Feature::Whole(&term.reference, &term.actual));
         for (text, step) in [(&term.reference, 1), (&term.actual, -1)] {
             for word in text.split_whitespace() {
@@ -147,6 +152,10 @@ impl FieldProfile {
     /// Learns from a `term` in which two executions of the control differ although their inputs are equal.
     pub(super) fn record_random_term(&mut self, term: &ChangedTerm) {
         self.has_constant_part |= have_shared_part(&term.reference, &term.actual);
+        for length in measure_values(term) {
+            let [min, max] = self.value_lengths.unwrap_or([length; 2]);
+            self.value_lengths = Some([min.min(length), max.max(length)]);
+        }
         for (index, origin, _) in list_changed_bytes(term).filter(|it| !it.1.is_in_term) {
             self.varying_bytes[usize::from(origin.is_from_end)] |=
                 1_u128.unbounded_shl(index as u32);
@@ -159,35 +168,26 @@ impl FieldProfile {
         !origin.is_in_term && constant_bytes.unbounded_shr(index as u32) & 1 == 1
     }
 
-    /// Whether the sides of a request that ran among others differ in a byte of `deviation` that is
-    /// constant in the control. It may follow from the time, so only its first request is a suspect,
-    /// until one is a mismatch.
-    pub(super) fn is_suspect(&mut self, deviation: &Deviation) -> bool {
-        let hash = xxh3_64(deviation.actual.as_deref().unwrap_or_default().as_bytes());
-        self.count_streak(hash);
-        let terms =
-            deviation.terms.iter().filter(|it| self.has_constant_part && !is_atomic(&it.reference));
-        let mut bytes = [0; 2];
-        for (index, origin, _) in terms.flat_map(list_changed_bytes) {
-            if self.is_constant_byte(index, origin) {
-                bytes[usize::from(origin.is_from_end)] |= 1 << index;
-            }
-        }
-        let known_bytes = self.suspected_bytes;
-        self.suspected_bytes = [0, 1].map(|index| known_bytes[index] | bytes[index]);
-        if self.suspected_bytes != known_bytes {
-            self.suspected_values.push(hash);
-        }
-        bytes != [0; 2] && (self.is_regression || self.suspected_values.contains(&hash))
+    /// Whether all values have one length, and the sides differ in `term` only in bytes that the control draws.
+    fn has_only_random_bytes(&self, term: &ChangedTerm) -> bool {
+        let lengths = measure_values(term);
+        lengths[0] == lengths[1]
+            && self.value_lengths == Some(lengths)
+            && lengths[0] <= u128::BITS as usize
+            && !list_changed_bytes(term)
+                .any(|(index, origin, _)| self.is_constant_byte(index, origin))
     }
 
-    /// Has the candidate's choice tested again if it keeps its value, at growing intervals.
-    fn count_streak(&mut self, hash: u64) {
-        let length = if self.streak.0 == hash { self.streak.1.saturating_add(1) } else { 1 };
-        self.streak = (hash, length);
-        if length >= MIN_STREAK_LENGTH && length.is_power_of_two() && !self.has_process_part {
-            self.choice_test_count = 0;
-        }
+    /// Whether earlier requests have shown all that a second round could about the differences in `result`.
+    fn is_known_as_random(&self, at: &Deviation, result: &RoundResult) -> bool {
+        let is_random = |noise: &Noise| {
+            !noise.has_known_term
+                && (!self.has_constant_part
+                    || noise.deviation.terms.iter().all(|term| self.has_only_random_bytes(term)))
+        };
+        self.draw_count >= MIN_DRAW_COUNT
+            && !self.is_regression
+            && result.noise.iter().filter(|noise| noise.deviation.is_at(at)).all(is_random)
     }
 
     /// Returns each feature of one round, with the index of its value among those in the field of `at`.
@@ -200,10 +200,6 @@ impl FieldProfile {
         let avoids_restarts = self.has_process_part && !self.is_regression;
         let mut features = HashSet::default();
         for (index, (deviation, inversions)) in result.list_differences(at).enumerate() {
-            // The claims of a token are fields of their own.
-            if deviation.reference.iter().any(|text| find_jwts(text).next().is_some()) {
-                continue;
-            }
             if !avoids_restarts {
                 let of_terms = list_features(&deviation.terms);
                 features.extend(of_terms.into_iter().map(|feature| (index, feature)));
@@ -220,10 +216,7 @@ impl FieldProfile {
 
     /// Looks for a part of the value that is constant on each side, and differs between them.
     fn check_constants(&mut self, at: &Deviation, samples: &[(&Round, &RoundResult)]) -> Finding {
-        let is_all_random = self.draw_count >= MIN_DRAW_COUNT
-            && !self.has_constant_part
-            && !self.has_repeated_value;
-        if samples.is_empty() || (samples.len() == 1 && is_all_random) {
+        if samples.is_empty() || (samples.len() == 1 && self.is_known_as_random(at, samples[0].1)) {
             return Finding::Chance;
         }
         let mut features: Option<HashSet<_>> = None;
@@ -249,16 +242,21 @@ impl FieldProfile {
         Finding::Chance
     }
 
-    /// Tests whether the candidate has one value while the control has several. A field that passes
-    /// is tested again only after a streak.
+    /// Tests whether the candidate has one value while the control has several. Once a field has passed,
+    /// that is done only for a value that the candidate has too often.
     fn check_choice(&mut self, at: &Deviation, samples: &[(&Round, &RoundResult)]) -> Finding {
-        if self.choice_test_count >= MAX_CHOICE_TEST_COUNT || at.terms.is_empty() {
+        let has_passed = self.choice_test_count >= MAX_CHOICE_TEST_COUNT;
+        let is_retest = has_passed
+            && !self.has_process_part
+            && at.actual.as_ref().is_some_and(|value| self.choices.is_test_due(value.hash));
+        if (has_passed && !is_retest) || at.terms.is_empty() {
             return Finding::Chance;
         }
+        let has_new_processes = samples.iter().any(|(round, _)| round.has_new_processes);
         let hash_values = |result: &RoundResult| {
             let values = result.list_differences(at).filter_map(|(it, _)| it.actual.as_ref());
             values.fold(None, |seed: Option<u64>, value| {
-                Some(xxh3_64_with_seed(value.as_bytes(), seed.unwrap_or_default()))
+                Some(xxh3_64_with_seed(&value.hash.to_le_bytes(), seed.unwrap_or_default()))
             })
         };
         let hashes = Vec::from_iter(samples.iter().map(|(_, result)| hash_values(result)));
@@ -270,7 +268,9 @@ impl FieldProfile {
         if HashSet::from_iter(hashes.iter().flatten()).len() > 1
             && HashSet::from_iter(choices.filter(|terms| !terms.is_empty())).len() != 1
         {
-            if !self.has_fixed_choice {
+            if is_retest {
+                self.choices.record_pass(has_new_processes);
+            } else if !self.has_fixed_choice {
                 self.choice_test_count = MAX_CHOICE_TEST_COUNT;
             }
             return Finding::Chance;
@@ -282,12 +282,15 @@ impl FieldProfile {
             })
             .count();
         if independent_count >= FIXED_CHOICE_ROUND_COUNT {
-            self.has_fixed_choice = true;
+            (self.has_fixed_choice, self.choice_test_count) = (true, 0);
             return Finding::Regression(DifferenceKind::Reused);
         }
         let equal_count = hashes.iter().rev().take_while(|hash| hash.is_none()).count();
         if equal_count >= MAX_EQUAL_ROUND_COUNT && !self.has_fixed_choice {
-            self.choice_test_count += 1;
+            match is_retest {
+                true => self.choices.record_pass(true),
+                false => self.choice_test_count += 1,
+            }
             return Finding::Chance;
         }
         let needs_new_processes = !self.has_fixed_choice
@@ -297,6 +300,19 @@ impl FieldProfile {
 }
 
 impl Scope<'_> {
+    /// Counts the choices in which the sides of a new round differ.
+    pub(crate) fn count_choices(&self, result: &RoundResult) {
+        for Noise { deviation, .. } in result.noise.iter().filter(|it| it.inversions.is_empty()) {
+            if let (Some(control), Some(candidate)) = (&deviation.reference, &deviation.actual) {
+                self.settings.profile.write().update_field(self.route, &deviation.field, |field| {
+                    if field.formats.iter().any(ValueFormat::is_choice) {
+                        field.choices.add_difference([control.hash, candidate.hash]);
+                    }
+                });
+            }
+        }
+    }
+
     /// Makes the noise in `results` a deviation of the candidate wherever all of `rounds` show that it
     /// is no chance. Returns what the next round must provide, if only further ones can show that.
     pub(crate) fn check_invariants(
@@ -308,7 +324,7 @@ impl Scope<'_> {
             let length = result.candidate.len() - std::mem::take(&mut result.restored_count);
             result.candidate.truncate(length);
         }
-        let mut profile = self.settings.profile.borrow_mut();
+        let profile = self.profile();
         // A round in which the control varies toward the candidate's value clears the others.
         let is_cleared = |found: &&Deviation| {
             !found.terms.is_empty()
@@ -335,7 +351,9 @@ impl Scope<'_> {
             profile.get_field(self.route, "").is_some_and(|it| it.has_fixed_choice);
         let mut repetition =
             (has_fixed_choice && results.len() < MAX_EQUAL_ROUND_COUNT).then(Repetition::default);
+        drop(profile);
         for at in fields {
+            let mut profile = self.settings.profile.write();
             let samples =
                 Vec::from_iter(indexes.iter().map(|&index| (&rounds[index], &results[index])));
             let mut finding = Finding::Chance;
@@ -344,6 +362,9 @@ impl Scope<'_> {
                     Finding::Chance => field.check_choice(&at, &samples),
                     finding => finding,
                 };
+                if matches!(finding, Finding::Chance) && field.edges.request_draw() {
+                    finding = Finding::Undecided { needs_new_processes: false };
+                }
             });
             match finding {
                 Finding::Chance => {}

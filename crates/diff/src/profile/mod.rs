@@ -3,6 +3,7 @@
 //! A field in which they differ is noise, and the candidate's value must only have its format. In
 //! every other field the candidate must equal the control.
 
+mod choices;
 mod duration;
 mod edges;
 mod format;
@@ -10,10 +11,14 @@ mod invariants;
 mod noise;
 mod reuse;
 
+use std::sync::Arc;
+
 use foldhash::{HashMap, HashSet};
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use shadowtee_verdict::DifferenceKind;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use self::choices::ChoiceBalance;
 use self::edges::Edges;
 use self::format::ValueFormat;
 pub(crate) use self::invariants::Noise;
@@ -63,18 +68,13 @@ struct FieldProfile {
     has_process_part: bool,
     /// A bit for each byte of a value that has varied, counted from its start and from its end.
     varying_bytes: [u128; 2],
-    /// The same for the other bytes in which the sides have differed among other requests.
-    suspected_bytes: [u128; 2],
-    /// Hashes of the candidate's values that added one of those.
-    suspected_values: Vec<u64>,
-    /// A hash of the candidate's last value among other requests, and how often in a row it had that.
-    streak: (u64, u32),
+    /// The least and the greatest length of a value that has a random term.
+    value_lengths: Option<[usize; 2]>,
+    choices: ChoiceBalance,
     /// How many requests have tested whether the candidate's values vary too.
     choice_test_count: u8,
     /// Whether they do not. The empty field has that for any field of its route.
     has_fixed_choice: bool,
-    /// Whether it has a digest, and the run has no control that could confirm one.
-    has_unverified_digest: bool,
     /// Whether it reports the time that the request took.
     is_duration: bool,
     /// How many new random values the candidate has had.
@@ -105,6 +105,21 @@ pub(crate) struct Profile {
     seen_values: SeenValues,
     /// Increases whenever the control is seen to vary in a new way.
     version: u64,
+}
+
+/// A profile that the comparators of several threads extend. A clone refers to the same one.
+#[derive(Clone, Debug, Default)]
+pub struct SharedProfile(Arc<RwLock<Profile>>);
+
+impl SharedProfile {
+    /// The caller may already hold a read guard.
+    pub(crate) fn read(&self) -> RwLockReadGuard<'_, Profile> {
+        self.0.read_recursive()
+    }
+
+    pub(crate) fn write(&self) -> RwLockWriteGuard<'_, Profile> {
+        self.0.write()
+    }
 }
 
 fn hash_field(route: &str, field: &str) -> u64 {
@@ -161,12 +176,19 @@ impl Profile {
         })
     }
 
+    /// Whether the control varies in `field`, and has had few enough values to draw a given one again.
+    pub fn may_be_choice(&self, route: &str, field: &str) -> bool {
+        self.does_control_vary(route, field)
+            && self.get_field(route, field).is_some_and(|field| {
+                field.variation.is_none_or(|variation| variation == Variation::Random)
+                    && field.formats.iter().all(ValueFormat::has_few_values)
+            })
+    }
+
     /// Whether a second control would have `deviation` too, and nothing tells a wrong value from it.
     pub fn is_uncheckable(&self, route: &str, deviation: &Deviation) -> bool {
-        deviation.is_unverified_digest
-            || self
-                .get_field(route, &deviation.field)
-                .is_some_and(|field| field.uncheckable_kinds.contains(&deviation.kind))
+        self.get_field(route, &deviation.field)
+            .is_some_and(|field| field.uncheckable_kinds.contains(&deviation.kind))
     }
 
     pub fn record_uncheckable(&mut self, route: &str, deviation: &Deviation) {
@@ -241,6 +263,9 @@ impl Profile {
             self.update_field(route, &deviation.field, |field| {
                 let before = (field.variation, field.max_term_counts);
                 field.variation = field.variation.max(Some(variation));
+                if field.variation != before.0 {
+                    field.uncheckable_kinds.clear();
+                }
                 let first_index = usize::from(variation != Variation::Random);
                 for count in &mut field.max_term_counts[first_index..] {
                     *count = deviation.terms.len().max(*count);

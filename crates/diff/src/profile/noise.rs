@@ -5,9 +5,11 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::duration::parse_quantities;
 use super::reuse::{Occurrence, ReuseCheck};
-use super::{FieldProfile, Inputs, Profile, Variation, hash_field};
-use crate::deviation::{ChangedTerm, Deviation};
-use crate::identifier::{Generated, are_independent, looks_random, names_new_resource};
+use super::{FieldProfile, Inputs, Noise, Profile, Variation, hash_field};
+use crate::deviation::{ChangedTerm, Deviation, ValueSummary};
+use crate::identifier::{
+    Generated, ValueRelations, are_independent, looks_random, names_new_resource,
+};
 use crate::pair::{
     Findings, MIN_DISTINCTIVE_LENGTH, contains_field, has_production_value, is_cookie_value,
 };
@@ -29,9 +31,9 @@ const REPEAT_FACTOR: u32 = 6;
 
 /// Hashes a `term` of the control's `value`. One pair may split a value that the other takes whole,
 /// so the second hash is of the value together with `is_whole`.
-fn hash_control_value(value: &Option<String>, term: &str, is_whole: bool) -> [u64; 2] {
-    let value = value.as_deref().unwrap_or_default();
-    [xxh3_64(term.as_bytes()), xxh3_64_with_seed(value.as_bytes(), 1 + u64::from(is_whole))]
+fn hash_control_value(value: &Option<ValueSummary>, term: &str, is_whole: bool) -> [u64; 2] {
+    let value_hash = value.as_ref().map_or(0, |value| value.hash).to_le_bytes();
+    [xxh3_64(term.as_bytes()), xxh3_64_with_seed(&value_hash, 1 + u64::from(is_whole))]
 }
 
 /// Hashes the control's `term` with the field of `deviation`, if that is in an array.
@@ -83,10 +85,6 @@ impl Scope<'_> {
                 }
                 return true;
             }
-            if field.has_unverified_digest && field.variation == Some(Variation::Digest) {
-                deviation.is_unverified_digest = true;
-                return true;
-            }
             deviation.terms.iter().for_each(|term| add_generated_term(deviation, term));
             self.add_noise(deviation.channel, &deviation.field);
             if field.variation == Some(Variation::Digest) {
@@ -97,19 +95,20 @@ impl Scope<'_> {
     }
 
     /// Removes the deviations between the sides in which the candidate has a value that the control
-    /// could have had. `reference` has the findings between production and the control. Returns
-    /// whether it removed any: only further executions show that such a value is right.
+    /// could have had. `reference` has the findings between production and the control.
     pub(crate) fn remove_side_noise(
         &self,
         findings: &mut Findings,
         inputs: Inputs,
         reference: Option<&Findings>,
         reuse_check: ReuseCheck,
-    ) -> bool {
-        let mut profile = self.settings.profile.borrow_mut();
+    ) {
+        if findings.deviations.is_empty() {
+            return;
+        }
+        let mut profile = self.settings.profile.write();
         let Profile { fields, seen_values, version, .. } = &mut *profile;
-        let mut has_derived_value = false;
-        let mut counterparts = foldhash::HashMap::default();
+        let mut relations = ValueRelations::default();
         let surplus_elements =
             reference.map(|it| find_surplus_elements(&findings.deviations, it)).unwrap_or_default();
         findings.deviations.retain_mut(|deviation| {
@@ -128,10 +127,7 @@ impl Scope<'_> {
             if deviation.terms.is_empty() || is_exact || has_further_term || has_surplus_element {
                 return true;
             }
-            if field.is_duration
-                && parse_quantities(deviation).is_some()
-                && self.has_control_varied(deviation, &deviation.terms[0], reference)
-            {
+            if field.is_duration && parse_quantities(deviation).is_some() {
                 self.add_noise(deviation.channel, &deviation.field);
                 return false;
             }
@@ -142,22 +138,16 @@ impl Scope<'_> {
             let is_choice = field.formats.iter().any(|format| format.is_choice());
             let unique_terms = (deviation.terms.iter())
                 .filter(|term| term.reference.len() >= min_length && !is_choice);
-            // Two values that are equal on one side are equal on the other.
-            for values in
-                unique_terms.clone().flat_map(|it| list_value_pairs([&it.reference, &it.actual]))
-            {
-                let hashes = values.map(|value| xxh3_64(value.as_bytes()));
-                for (side, [own, other]) in [hashes, [hashes[1], hashes[0]]].into_iter().enumerate()
-                {
-                    if *counterparts.entry((side, own)).or_insert(other) != other {
-                        return true;
-                    }
-                }
+            let mut value_pairs =
+                unique_terms.clone().flat_map(|it| list_value_pairs([&it.reference, &it.actual]));
+            if !value_pairs.all(|values| relations.add_values(values)) {
+                return true;
             }
             if !deviation.terms.iter().all(|it| self.is_conforming(field, deviation, it, reference))
             {
                 return true;
             }
+            let mut has_known_term = false;
             for term in unique_terms {
                 if !is_random || reuse_check == ReuseCheck::Skipped {
                     continue;
@@ -165,6 +155,7 @@ impl Scope<'_> {
                 let [control, candidate] =
                     seen_values.add_values(hash, [&term.reference, &term.actual], reuse_check);
                 field.has_repeated_value |= control >= Occurrence::Second;
+                has_known_term |= control.max(candidate) >= Occurrence::Second;
                 // The digits of a measurement are not drawn from a set.
                 if reuse_check == ReuseCheck::Full && !term.reference.contains('.') {
                     for (count, found) in field.repeat_counts.iter_mut().zip([control, candidate]) {
@@ -173,7 +164,9 @@ impl Scope<'_> {
                     if control == Occurrence::First
                         && self.compare_times(&term.actual, &term.reference).is_none()
                     {
+                        let had_padding = field.edges.has_padding();
                         field.edges.add_draws(term);
+                        *version += u64::from(field.edges.has_padding() != had_padding);
                     }
                 }
                 let [control_count, candidate_count] = field.repeat_counts;
@@ -184,11 +177,11 @@ impl Scope<'_> {
                     deviation.kind = DifferenceKind::Reused;
                     return true;
                 }
+                field.draw_count =
+                    field.draw_count.saturating_add((candidate == Occurrence::First).into());
                 if field.has_repeated_value {
                     continue;
                 }
-                field.draw_count =
-                    field.draw_count.saturating_add((candidate == Occurrence::First).into());
                 findings.needs_second_draw |= field.draw_count < MIN_DRAW_COUNT;
                 if candidate >= Occurrence::Second {
                     *version += u64::from(candidate == Occurrence::Second);
@@ -196,18 +189,12 @@ impl Scope<'_> {
                     return true;
                 }
             }
-            let is_screening = inputs == Inputs::Different && reuse_check == ReuseCheck::Full;
-            if is_random && is_screening && field.is_suspect(deviation) {
-                return true;
-            }
-            has_derived_value = true;
             if inputs == Inputs::Equal {
-                findings.noise.push(deviation.clone().into());
+                findings.noise.push(Noise { has_known_term, ..deviation.clone().into() });
             }
             self.add_noise(deviation.channel, &deviation.field);
             false
         });
-        has_derived_value
     }
 
     /// A control that has production's very value did not draw it, except from a small set.
@@ -269,7 +256,7 @@ impl Scope<'_> {
         inputs: Inputs,
         are_processes_new: bool,
     ) {
-        let mut profile = self.settings.profile.borrow_mut();
+        let mut profile = self.settings.profile.write();
         // The values on another path are not alternatives of those on the first.
         if deviations.iter().any(Deviation::is_structural) {
             for deviation in
@@ -303,8 +290,7 @@ impl Scope<'_> {
     }
 
     /// Learns the `deviations` from production that the control repeats, and that cannot be expected
-    /// to equal production's. The candidate must still equal the control there, so a `round` without
-    /// one shows no match.
+    /// to equal production's. The candidate must still equal the control there.
     pub(crate) fn learn_digests(&self, round: &Round, deviations: &[Deviation]) {
         for deviation in deviations {
             let is_digest = |term: &ChangedTerm| {
@@ -325,17 +311,8 @@ impl Scope<'_> {
             if deviation.kind == DifferenceKind::Reordered
                 || (!deviation.terms.is_empty() && deviation.terms.iter().all(is_digest))
             {
-                let mut profile = self.settings.profile.borrow_mut();
+                let mut profile = self.settings.profile.write();
                 profile.record_variation(self.route, deviation, Variation::Digest);
-                // Any serial is right, and the session's later requests show whether a cookie is.
-                if round.control.is_none()
-                    && !is_cookie_value(&deviation.field)
-                    && !deviation.terms.iter().all(|term| is_digits(&term.actual))
-                {
-                    profile.update_field(self.route, &deviation.field, |field| {
-                        field.has_unverified_digest = true
-                    });
-                }
             }
         }
     }

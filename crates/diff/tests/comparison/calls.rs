@@ -80,22 +80,21 @@ fn a_call_that_was_not_recorded_is_not_blamed_on_the_candidate() {
 }
 
 #[test]
-fn a_dropped_recording_is_never_a_mismatch_without_a_control() {
+fn a_dropped_recording_is_never_a_mismatch() {
     let known_drop = Caveat::Shared(InconclusiveReason::IncompleteRecording);
     for caveats in [Vec::new(), vec![known_drop]] {
-        // The candidate gets an error for the call, which it may ignore, retry or pass on.
+        // Each side gets an error for the call, which it may ignore, retry or pass on.
         for (status, attempt_count) in [(200, 1), (200, 3), (502, 1)] {
-            let candidate = (0..attempt_count)
+            let side = (0..attempt_count)
                 .fold(respond(status, "{}"), |side, _| side.with_call(CHARGE, "amount=5"));
-            let mut session =
-                Session { caveats: caveats.clone(), ..Session::new().without_control() };
-            let description = session.describe("POST /a", [charge(&[]), charge(&[]), candidate]);
+            let mut session = Session { caveats: caveats.clone(), ..Session::new() };
+            let description = session.describe("POST /a", [charge(&[]), side.clone(), side]);
             assert!(description.starts_with("incomplete_recording"), "{description}");
         }
     }
-    let sides = [&[("", 200)][..], &[], &[("", 0), ("", 0)]].map(charge);
+    let sides = [&[("", 200)][..], &[("", 0)], &[("", 0), ("", 0)]].map(charge);
     assert_eq!(
-        Session::new().without_control().describe("POST /a", sides),
+        Session::new().describe("POST /a", sides),
         "mismatch; POST pay.test/charges repeated"
     );
 }
@@ -191,9 +190,14 @@ fn the_credential_of_a_call_is_the_controls_and_is_not_shown() {
             false,
         ),
         ("authorization", "Token key=tenant-a, user=c", "Token user=c,key=tenant-a", true),
-        ("authorization", "HMAC 0a", "HMAC 1b", true),
-        ("authorization", "OAuth key=a, signature=0a", "OAuth key=a, signature=1b", true),
-        ("authorization", signature, &signature.replace("=0a", "=1b"), true),
+        ("authorization.(signature)", "HMAC 0a", "HMAC 1b", false),
+        (
+            "authorization.(signature)",
+            "OAuth key=a, signature=0a",
+            "OAuth key=a, signature=1b",
+            false,
+        ),
+        ("authorization.(signature)", signature, &signature.replace("=0a", "=1b"), false),
         ("authorization", signature, &signature.replace("-a", "-b"), false),
     ] {
         let header = name.split('.').next().unwrap();
@@ -295,20 +299,6 @@ fn a_call_with_a_compression_that_the_control_does_not_use_is_a_mismatch() {
 }
 
 #[test]
-fn a_gauge_in_a_call_to_a_stub_is_no_race_although_the_request_has_its_value() {
-    let mut session = Session::new();
-    session.compare_request(build_request("POST /a", r#"{"quantity":1}"#), &|execution| {
-        if execution.role == Role::Production {
-            return respond_ok("{}");
-        }
-        let count = if execution.is_alone { 1 } else { execution.select(1, 3) };
-        respond_ok("{}").with_call("POST /stub/metrics", &format!(r#"{{"in_flight":{count}}}"#))
-    });
-    assert!(!session.is_screened_match);
-    assert_eq!(session.unreproduced_side, None);
-}
-
-#[test]
 fn a_uuid_after_a_prefix_must_be_the_one_that_the_response_has() {
     for (candidate_index, expected) in [(0, "match"), (1, "mismatch")] {
         let mut session = Session::new();
@@ -340,4 +330,32 @@ fn a_forwarded_user_and_the_key_id_of_a_token_are_compared() {
         let description = Session::new().describe("POST /a", sides);
         assert!(description.starts_with(expected), "{name}: {description}");
     }
+}
+
+#[test]
+fn a_wrong_signature_of_a_call_is_no_match() {
+    let describe_request = |user_agents: [&str; 2]| {
+        let mut session = Session::new();
+        session.describe_service("POST /a", |execution| {
+            let signature = execution.select("0a", "1b");
+            let value = format!("AWS4-HMAC-SHA256 Credential=a/20270107/s3, Signature={signature}");
+            (respond_ok("{}").with_call("POST /a", "").with_call_header("authorization", &value))
+                .with_call_header("user-agent", execution.select(user_agents[0], user_agents[1]))
+        })
+    };
+    let description = describe_request(["sdk/1", "sdk/1"]);
+    assert!(description.starts_with("mismatch"), "{description}");
+    assert!(description.contains("headers.authorization.(signature)"), "{description}");
+    // The signature may cover this header.
+    assert_eq!(describe_request(["sdk/1", "sdk/2"]), "match");
+}
+
+#[test]
+fn a_randomized_signature_of_a_call_is_noise() {
+    let mut session = Session::new();
+    let description = session.describe_service("POST /a", |execution| {
+        let value = format!("RSA-PSS {}", execution.random.draw_text(HEX, 64));
+        respond_ok("{}").with_call("POST /a", "").with_call_header("authorization", &value)
+    });
+    assert_eq!(description, "match");
 }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use crate::support::*;
 
-/// Returns whether `execution` is the concurrent replay's, production's, or has the first processes of
+/// Returns whether `execution` belongs to no round, or has the first processes of
 /// the rounds, which have served earlier requests.
 fn create_warm_check() -> impl Fn(Execution) -> bool {
     let first_processes = [Cell::new(None), Cell::new(None), Cell::new(None)];
@@ -38,13 +38,13 @@ fn a_restart_that_erases_the_state_of_both_sides_clears_nothing() {
 }
 
 #[test]
-fn a_difference_that_one_round_shows_is_neither_a_match_nor_held_against_the_candidate() {
+fn a_difference_that_one_round_shows_is_no_match() {
     let round_count = Cell::new(0);
     let description = Session::new().describe_service("POST /a", |execution| {
         round_count.update(|count| count + u32::from(execution.is_alone));
         write_amount(if round_count.get() <= 2 { execution.select(500, 5000) } else { 500 })
     });
-    assert_eq!(description, "nondeterministic; charges.amount changed (unattributed)");
+    assert_eq!(description, "not_reproduced; charges.amount changed (unattributed)");
 }
 
 #[test]
@@ -65,20 +65,22 @@ fn the_name_of_a_field_excuses_no_value() {
 }
 
 #[test]
-fn a_cache_that_only_undone_rows_have_outdated_matches() {
-    let (is_warm, mut session) =
-        (create_warm_check(), Session { is_verified: true, ..Session::new() });
-    let description = session.describe_service("POST /a", |execution| {
-        let is_stale = execution.is_alone && is_warm(execution);
-        write_amount(if is_stale { execution.select(500, 0) } else { 500 })
+fn a_cache_that_only_a_repetition_has_outdated_matches() {
+    let (is_warm, execution_count) = (create_warm_check(), Cell::new(0));
+    let description = Session::new().describe_service("POST /a", |execution| {
+        execution_count.update(|count| count + u32::from(execution.is_alone));
+        let is_stale = execution.is_alone && is_warm(execution) && execution_count.get() > 2;
+        let amount = if is_stale { execution.select(500, 0) } else { 500 };
+        respond_ok(&format!(r#"{{"id":"{}","amount":{amount}}}"#, execution.random.draw_uuid()))
     });
+    assert!(execution_count.get() > 2);
     assert_eq!(description, "match");
 }
 
 /// Compares a request whose response has a number from a sequence. `production_number` is production's, and
 /// the candidate adds `offset`. The first round draws 101, and each further set of inputs the next.
-fn describe_pickup_number(strategy: Strategy, production_number: u64, offset: u64) -> String {
-    Session { strategy, ..Session::new() }.describe_service("POST /a", |execution| {
+fn describe_pickup_number(production_number: u64, offset: u64) -> String {
+    Session::new().describe_service("POST /a", |execution| {
         let number = match execution.role {
             Role::Production => production_number,
             _ => execution.serial % 100 + 100 + execution.select(0, offset),
@@ -89,13 +91,10 @@ fn describe_pickup_number(strategy: Strategy, production_number: u64, offset: u6
 
 #[test]
 fn a_wrong_value_from_a_sequence_is_no_match_where_it_happens_to_be_productions() {
-    for strategy in [Strategy::Lane, Strategy::SessionReplay] {
-        for production_number in 100..108 {
-            let descriptions =
-                [0, 1].map(|offset| describe_pickup_number(strategy, production_number, offset));
-            let expected = ["match", "mismatch; body.pickup changed"];
-            assert_eq!(descriptions, expected, "{strategy:?}, {production_number}");
-        }
+    for production_number in 100..108 {
+        let descriptions = [0, 1].map(|offset| describe_pickup_number(production_number, offset));
+        let expected = ["match", "mismatch; body.pickup changed"];
+        assert_eq!(descriptions, expected, "{production_number}");
     }
 }
 

@@ -7,14 +7,13 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 
 use crate::support::*;
 
-/// Returns the distinct verdicts of `request_count` requests with each strategy. `service` also gets
+/// Returns the distinct verdicts of `request_count` requests with each seed. `service` also gets
 /// the request's index.
 fn list_verdicts(request_count: u64, service: impl Fn(Execution, u64) -> Behavior) -> Vec<String> {
     let mut verdicts = BTreeSet::new();
     for seed in 0..6 {
-        let strategy = [Strategy::Lane, Strategy::SessionReplay][seed as usize % 2];
         // A worker executes a route's first matches again.
-        let mut session = Session { seed, strategy, is_verified: true, ..Session::new() };
+        let mut session = Session { seed, ..Session::new() };
         for index in 0..request_count {
             session.state = Default::default();
             let description = session.describe_service("POST /a", |found| service(found, index));
@@ -85,26 +84,24 @@ fn a_wrong_constant_between_or_inside_random_terms_is_a_mismatch() {
 
 #[test]
 fn a_column_that_is_random_for_other_requests_is_compared_exactly() {
-    for strategy in [Strategy::Lane, Strategy::SessionReplay] {
-        let mut session = Session { strategy, is_verified: true, ..Session::new() };
-        for index in 0..60 {
-            let (is_random, is_wrong) = (index % 3 == 0, index > 30 && index % 3 == 1);
-            let description = session.describe_service("POST /a", |execution| {
-                let courier = match is_random {
-                    true => execution.random.draw_below(40),
-                    false => execution.select(20, 20 + usize::from(is_wrong)),
-                };
-                write(&[("jobs", "", &format!("id=1,courier={courier}"))])
-            });
-            let expected = if is_wrong { "mismatch; jobs.courier changed" } else { "match" };
-            assert_eq!(description, expected, "{strategy:?}, request {index}");
-        }
+    let mut session = Session::new();
+    for index in 0..60 {
+        let (is_random, is_wrong) = (index % 3 == 0, index > 30 && index % 3 == 1);
+        let description = session.describe_service("POST /a", |execution| {
+            let courier = match is_random {
+                true => execution.random.draw_below(40),
+                false => execution.select(20, 20 + usize::from(is_wrong)),
+            };
+            write(&[("jobs", "", &format!("id=1,courier={courier}"))])
+        });
+        let expected = if is_wrong { "mismatch; jobs.courier changed" } else { "match" };
+        assert_eq!(description, expected, "request {index}");
     }
 }
 
 #[test]
 fn a_part_that_each_process_draws_once_matches_and_needs_few_restarts() {
-    let mut session = Session { is_verified: true, ..Session::new() };
+    let mut session = Session::new();
     for index in 0..40 {
         let round_count = session.counters.round_count;
         let description = session.describe_service("POST /a", |execution| {
@@ -202,40 +199,35 @@ fn a_random_number_is_no_further_from_the_controls_than_two_of_the_controls_were
 
 #[test]
 fn a_choice_that_is_fixed_only_for_later_requests_is_found() {
-    let mut session = Session { is_verified: true, ..Session::new() };
+    let mut session = Session::new();
     let descriptions = Vec::from_iter((0..150).map(|index| {
         session.describe_service("POST /a", |execution| {
             let choice_count = if index < 20 { 2 } else { execution.select(2, 1) };
             respond_with_text("plan", ["north", "east"][execution.random.draw_below(choice_count)])
         })
     }));
-    assert_eq!(descriptions[140..], ["mismatch; body.plan reused"; 10]);
+    assert_eq!(descriptions[140..], ["mismatch; body.plan reused"; 10], "M10");
 }
 
 #[test]
-fn a_rare_wrong_constant_in_a_random_value_needs_no_verification() {
+fn a_rare_wrong_constant_in_a_random_value_is_found() {
     let mut session = Session::new();
     for index in 1..=300 {
         session.state = Default::default();
-        let (is_affected, round_count) = (index % 100 == 0, session.counters.round_count);
+        let is_affected = index % 100 == 0;
         let description = session.describe_service("POST /a", |execution| {
             let currency = execution.select("usd", if is_affected { "eur" } else { "usd" });
-            // The sides see different times among other requests, and equal ones in a round.
             let (time, id) = (execution.unix_ms, execution.random.draw_text(HEX, 16));
             respond_with_text("token", &format!("{time}{id}{currency}"))
         });
         let expected = if is_affected { "mismatch; body.token changed" } else { "match" };
         assert_eq!(description, expected, "request {index}");
-        assert!(
-            !(20..100).contains(&index) || session.counters.round_count == round_count,
-            "{index}"
-        );
     }
 }
 
 #[test]
 fn rounds_with_a_running_clock_need_no_further_rounds_and_hide_no_constant() {
-    let mut session = Session { is_verified: true, has_slow_rounds: true, ..Session::new() };
+    let mut session = Session { has_slow_rounds: true, ..Session::new() };
     for index in 0..40 {
         let (is_wrong, round_count) = (index >= 30, session.counters.round_count);
         let description = session.describe_service("POST /a", |execution| {
@@ -261,7 +253,7 @@ fn a_fixed_choice_beside_a_serial_is_a_mismatch() {
 
 #[test]
 fn a_code_that_is_padded_with_zeros_is_found_in_a_short_run() {
-    let mut session = Session { is_verified: true, ..Session::new() };
+    let mut session = Session::new();
     let mut descriptions = (0..32).map(|_| {
         session.describe_service("POST /a", |execution| {
             let step = execution.select(1, 1000);
@@ -270,4 +262,105 @@ fn a_code_that_is_padded_with_zeros_is_found_in_a_short_run() {
         })
     });
     assert!(descriptions.any(|description| description == "mismatch; body.pin reused"));
+}
+
+#[test]
+fn a_changed_constant_is_no_duration_although_it_fits_the_latencies_in_microseconds() {
+    let description = Session::new().describe_service("POST /a", |execution| {
+        let mut behavior = respond_with_field("fee", execution.select(300, 900));
+        behavior.latency = std::time::Duration::from_micros(execution.select(700, 1100));
+        behavior
+    });
+    assert_eq!(description, "mismatch; body.fee changed");
+}
+
+#[test]
+fn a_choice_that_is_fixed_for_every_other_request_is_found() {
+    let mut session = Session::new();
+    let mut descriptions = (0..100).map(|index| {
+        session.describe_service("POST /a", |execution| {
+            let choice_count = if index < 9 || index % 2 == 0 { 2 } else { execution.select(2, 1) };
+            respond_with_text("plan", ["north", "east"][execution.random.draw_below(choice_count)])
+        })
+    });
+    assert!(descriptions.any(|description| description == "mismatch; body.plan reused"));
+}
+
+#[test]
+fn a_code_from_too_few_values_is_found_in_a_short_run() {
+    let mut session = Session::new();
+    let mut descriptions = (0..12).map(|_| {
+        session.describe_service("POST /a", |execution| {
+            let step = execution.select(1, 1000);
+            let code = execution.random.draw_below(1_000_000) / step * step;
+            respond_with_text("pin", &format!("{code:06}"))
+        })
+    });
+    assert!(descriptions.any(|description| description == "mismatch; body.pin reused"));
+}
+
+#[test]
+fn a_duration_may_change_by_less_than_the_rest_of_the_request_takes() {
+    let mut session = Session::new();
+    for _ in 0..8 {
+        let description = session.describe_service("POST /a", |execution| {
+            let reported_us =
+                execution.select(50_000, 10_000) + execution.random.draw_below(2000) as u64;
+            let mut behavior = respond_with_field("n", format!("{:.1}", reported_us as f64 / 1e3));
+            behavior.latency = Duration::from_micros(reported_us + 100_000);
+            behavior
+        });
+        assert_eq!(description, "match");
+    }
+}
+
+#[test]
+fn a_constant_is_a_duration_only_if_it_changes_as_the_virtual_latency_does() {
+    // Both sides' real latencies fit the values 30 and 50 as milliseconds.
+    for (virtual_ms, expected) in [
+        ([30, 50], "match"),
+        ([530, 550], "match"),
+        ([0, 0], "mismatch; body.n changed"),
+        ([30, 55], "mismatch; body.n changed"),
+        ([10, 30], "mismatch; body.n changed"),
+    ] {
+        let virtual_latencies = virtual_ms.map(Duration::from_millis);
+        let mut session = Session { virtual_latencies, ..Session::new() };
+        let description = session.describe_service("POST /a", |execution| {
+            let mut behavior = respond_with_field("n", execution.select(30, 50));
+            behavior.latency = Duration::from_millis(execution.select(32, 52));
+            behavior
+        });
+        assert_eq!(description, expected, "{virtual_ms:?}");
+    }
+}
+
+#[test]
+fn a_well_measured_random_value_needs_one_round_and_hides_no_constant() {
+    let builders: [fn(u64, Random) -> String; 3] = [
+        |amount, random| format!("01J9ZK3V7Q{}{amount}", random.draw_text(CROCKFORD, 16)),
+        |amount, random| {
+            BASE64_STANDARD.encode(format!(r#"{{"id":"{}","n":{amount}}}"#, random.draw_uuid()))
+        },
+        |amount, random| format!("Enter {} to pay {amount}", random.draw_text(DIGITS, 6)),
+    ];
+    for (builder_index, build_text) in builders.into_iter().enumerate() {
+        let mut session = Session::new();
+        for index in 0..1200 {
+            if index == 1000 {
+                session.counters.round_count = 0;
+            }
+            session.state = Default::default();
+            let description = session.describe_service("POST /a", |execution| {
+                respond_with_text("text", &build_text(1000 + index, execution.random))
+            });
+            assert_eq!(description, "match", "builder {builder_index}, request {index}");
+        }
+        let round_count = session.counters.round_count;
+        assert!(round_count <= 210, "builder {builder_index}: {round_count} rounds");
+        let description = session.describe_service("POST /a", |execution| {
+            respond_with_text("text", &build_text(execution.select(1000, 1003), execution.random))
+        });
+        assert_eq!(description, "mismatch; body.text changed", "builder {builder_index}");
+    }
 }

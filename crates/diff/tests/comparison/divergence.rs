@@ -28,13 +28,11 @@ fn a_kept_time_must_be_productions_because_the_sides_see_its_clock() {
         let description = create_session(KEEP_RULE).describe("GET /a", sides);
         assert_eq!(description, expected, "{production} {shadow}");
     }
-    let times = [r#""2027-01-07T15:00:07Z""#, "", r#""2027-01-07T18:00:08Z""#];
-    for (policy_rule, expected) in [
-        (KEEP_RULE, "mismatch; body.due_at changed"),
-        ("", "masking; body.due_at changed (unattributed)"),
-    ] {
-        let mut session = create_session(policy_rule).without_control();
-        assert_eq!(session.describe("GET /a", build_sides("due_at", times)), expected);
+    let [right, wrong] = [r#""2027-01-07T15:00:07Z""#, r#""2027-01-07T18:00:08Z""#];
+    for policy_rule in [KEEP_RULE, ""] {
+        let sides = build_sides("due_at", [right, right, wrong]);
+        let description = create_session(policy_rule).describe("GET /a", sides);
+        assert_eq!(description, "mismatch; body.due_at changed");
     }
 }
 
@@ -95,7 +93,7 @@ fn rows_that_equal_those_of_a_failed_control_are_unverified() {
 #[test]
 fn equal_writes_on_an_unverified_state_are_no_match_but_different_ones_are_a_mismatch() {
     let caveats = vec![Caveat::Unverified(InconclusiveReason::UnverifiedRows)];
-    let mut session = Session { caveats, is_verified: true, ..Session::new() };
+    let mut session = Session { caveats, ..Session::new() };
     let mut describe = |totals: [u32; 3]| {
         let write = |total| respond_ok("{}").with_row("orders", "", &format!("id=1,total={total}"));
         session.describe("POST /checkout", totals.map(write))

@@ -1,6 +1,7 @@
 //! Effects whose request is unknown, production's logged rows, and the patches of a session.
 
-use shadowtee_diff::{Effect, KeyMap, Repetition, Round, RowPatch};
+use shadowtee_capture::RowChange;
+use shadowtee_diff::{Effect, KeyMap, Repetition, Round, RowDifference};
 
 use crate::support::*;
 
@@ -14,43 +15,53 @@ fn to_keys(keys: &[(&str, &str)]) -> Vec<(String, String)> {
     keys.iter().map(|&(production, control)| (production.into(), control.into())).collect()
 }
 
-/// Returns each patch as `table[key].column: control -> candidate`, and each insert as `table: values`.
-fn list_patches(control: &[Change], candidate: &[Change]) -> Option<Vec<String>> {
+/// Returns each differing column as `table[key].column: control -> candidate`, and each row that one side
+/// lacks as `+table: values` or `-table: values`.
+fn list_patches(control: &[Change], candidate: &[Change]) -> Vec<String> {
     let mut session = Session::new();
     let round = execute_round(&mut session, control, candidate);
-    let format_patch = |RowPatch { table, key, control, candidate, .. }| {
-        let key: Vec<String> = key.into_iter().flatten().collect();
-        let (column, control) = (&table.columns.last().unwrap().name, control.flatten());
-        let [control, candidate] = [control, candidate].map(|value| value.unwrap_or("-".into()));
-        format!("{}[{}].{column}: {control} -> {candidate}", table.name, key.join(","))
-    };
-    let patches = session.comparator.list_row_patches(&round, &to_keys(&[("7", "1000000001")]))?;
-    let inserts = patches.inserts.into_iter().map(|row| {
+    let format_row = |sign, row: RowChange| {
+        let values = if row.new_values.is_empty() { row.old_values } else { row.new_values };
         format!(
-            "{}: {}",
+            "{sign}{}: {}",
             row.table.name,
-            Vec::from_iter(row.new_values.into_iter().flatten()).join(",")
+            Vec::from_iter(values.into_iter().flatten()).join(",")
         )
-    });
-    Some(patches.columns.into_iter().map(format_patch).chain(inserts).collect())
+    };
+    let format_difference = |difference| match difference {
+        RowDifference::Missing(row) => vec![format_row('-', row)],
+        RowDifference::Extra(row) => vec![format_row('+', row)],
+        RowDifference::Columns { control, candidate, indexes } => {
+            let get_value = |row: &RowChange, index: usize| row.new_values[index].clone().unwrap();
+            let table = &candidate.table;
+            Vec::from_iter(indexes.into_iter().map(|(left, right)| {
+                let left = left.map_or("-".into(), |index| get_value(&control, index));
+                let (column, right) = (&table.columns[right].name, get_value(&candidate, right));
+                format!("{}[{}].{column}: {left} -> {right}", table.name, get_value(&candidate, 0))
+            }))
+        }
+    };
+    let keys = to_keys(&[("7", "1000000001")]);
+    let differences = session.comparator.list_row_differences(&round, &keys);
+    differences.into_iter().flat_map(format_difference).collect()
 }
 
 #[test]
 fn a_patch_has_only_the_differing_column_under_productions_key() {
     let order = ("orders", "", "id=1000000001,status=new,total=5");
-    assert_eq!(list_patches(&[order], &[order]), Some(Vec::new()));
+    assert_eq!(list_patches(&[order], &[order]), [""; 0]);
     for (candidate, expected) in [
         ("id=1000000001,status=new,total=6", "orders[7].total: 5 -> 6"),
         ("id=1000000004,status=new,total=6", "orders[7].total: 5 -> 6"),
         ("id=1000000001,status=new,total=5,tier=gold", "orders[7].tier: - -> gold"),
         ("id=1000000004,status=new,total=5,root_id=1000000004", "orders[7].root_id: - -> 7"),
     ] {
-        assert_eq!(list_patches(&[order], &[("orders", "", candidate)]).unwrap(), [expected]);
+        assert_eq!(list_patches(&[order], &[("orders", "", candidate)]), [expected]);
     }
     let [control, candidate] =
         ["id=3,n=1,m=0", "id=3,n=0,m=1"].map(|row| ("items", "id=3,n=0,m=0", row));
     assert_eq!(
-        list_patches(&[control], &[candidate]).unwrap(),
+        list_patches(&[control], &[candidate]),
         ["items[3].n: 1 -> 0", "items[3].m: 0 -> 1"]
     );
 }
@@ -58,16 +69,14 @@ fn a_patch_has_only_the_differing_column_under_productions_key() {
 #[test]
 fn a_row_that_only_the_candidate_inserts_refers_to_productions_key() {
     let entry = ("audit", "", "id=1000000009,order_id=1000000001");
-    assert_eq!(list_patches(&[], &[entry]).unwrap(), ["audit: 1000000009,7"]);
+    assert_eq!(list_patches(&[], &[entry]), ["+audit: 1000000009,7"]);
 }
 
 #[test]
-fn no_patch_expresses_another_set_of_rows() {
-    let order = ("orders", "", "id=1,total=5");
-    assert_eq!(list_patches(&[order], &[]), None);
-    assert_eq!(list_patches(&[("items", "id=1", "")], &[("items", "id=2", "")]), None);
-    // No update can address a row without a key.
-    assert_eq!(list_patches(&[("log", "", "n=1")], &[("log", "", "n=2")]), None);
+fn another_set_of_rows_is_missing_and_extra_rows() {
+    assert_eq!(list_patches(&[("orders", "", "id=1,total=5")], &[]), ["-orders: 1,5"]);
+    assert_eq!(list_patches(&[("items", "id=1", "")], &[]), ["-items: 1"]);
+    assert_eq!(list_patches(&[("log", "", "n=1")], &[("log", "", "n=2")]), ["log[2].n: 1 -> 2"]);
 }
 
 #[test]
@@ -75,7 +84,7 @@ fn a_logged_transaction_is_compared_modulo_generated_keys() {
     let compare = |logged: &[Change], control: &[Change], known_keys: &[(&str, &str)]| {
         let mut session = Session::new();
         let (round, logged) = (execute_round(&mut session, control, control), write(logged).rows);
-        let (rows, keys) = (round.get_reference().1.list_rows(), to_keys(known_keys));
+        let (rows, keys) = (round.control.list_rows(), to_keys(known_keys));
         let agreement =
             session.comparator.compare_with_logged_rows(&round, logged.iter(), rows, &keys)?;
         Some((agreement.difference_count, agreement.keys))
@@ -102,19 +111,17 @@ fn paired_transactions_map_their_keys_for_later_ones() {
         let [control, candidate] =
             [control, candidate].map(|row| Effect::Transaction(write(&[(table, "", row)]).rows));
         let timestamp = CAPTURE_TIME.parse().unwrap();
-        let pairing =
-            session.comparator.pair_effects(&mut keys, [&candidate, &control], None, timestamp);
-        pairing.map(|pairing| pairing.schema_changes)
+        session.comparator.pair_effects(&mut keys, [&candidate, &control], timestamp)
     };
     let lines = ["order_id=1000000001", "order_id=1000000002"];
-    assert_eq!(pair("orders", "id=1000000001,total=5", "id=1000000002,total=6"), None);
-    assert_eq!(pair("lines", lines[0], lines[1]), None);
-    assert_eq!(pair("orders", "id=1000000001,total=5", "id=1000000002,total=5"), Some(Vec::new()));
+    assert!(!pair("orders", "id=1000000001,total=5", "id=1000000002,total=6"));
+    assert!(!pair("lines", lines[0], lines[1]));
+    assert!(pair("orders", "id=1000000001,total=5", "id=1000000002,total=5"));
     // Another table's sequence yields the same value.
-    assert_eq!(pair("users", "id=1000000001", "id=1000000009"), Some(Vec::new()));
-    assert_eq!(pair("lines", lines[0], lines[1]), Some(Vec::new()));
-    assert_eq!(pair("lines", lines[0], "order_id=1000000003"), None);
-    assert_eq!(pair("users", "id=5", "id=5,tier=gold").unwrap(), ["added column users.tier"]);
+    assert!(pair("users", "id=1000000001", "id=1000000009"));
+    assert!(pair("lines", lines[0], lines[1]));
+    assert!(!pair("lines", lines[0], "order_id=1000000003"));
+    assert!(pair("users", "id=5", "id=5,tier=gold"));
 }
 
 #[test]
@@ -126,8 +133,7 @@ fn calls_without_context_are_paired_only_if_they_are_equal() {
         .map(|body| send(body).observe(&calls).effects.remove(0));
     let is_paired = |candidate| {
         let (keys, timestamp) = (&mut KeyMap::default(), CAPTURE_TIME.parse().unwrap());
-        (session.comparator.pair_effects(keys, [candidate, &control], calls.first(), timestamp))
-            .is_some()
+        session.comparator.pair_effects(keys, [candidate, &control], timestamp)
     };
     let transaction = Effect::Transaction(write(&[("orders", "", "id=1")]).rows);
     assert_eq!([&reordered, &wrong, &transaction].map(is_paired), [true, false, false]);

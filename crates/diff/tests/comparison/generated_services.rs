@@ -80,9 +80,8 @@ fn encode_text(text: &str) -> String {
 fn list_verdicts(has_change: bool, unexpected: &str) -> Vec<String> {
     let mut verdicts = Vec::new();
     for seed in 0..SERVICE_COUNT {
-        let strategy = [Strategy::Lane, Strategy::SessionReplay][seed as usize % 2];
         // A worker executes a route's first matches again.
-        let mut session = Session { seed, strategy, is_verified: true, ..Session::new() };
+        let mut session = Session { seed, ..Session::new() };
         for index in 0..REQUEST_COUNT {
             session.state = Default::default();
             let (shape, data) = (Random(!seed), Random(!seed).fork(u64::MAX - index));

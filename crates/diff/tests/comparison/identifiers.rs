@@ -139,7 +139,7 @@ fn a_uuid_is_rewritten_wherever_it_reappears() {
     let draw_uuid = |execution: Execution| execution.random.draw_uuid();
     let service = |execution| respond_with_text("ref", &draw_uuid(execution));
     assert_eq!(session.describe_service("POST /a", service), "match");
-    let uuids = session.get_screened_executions().map(draw_uuid);
+    let uuids = session.get_learned_executions().map(draw_uuid);
     let template = "next=%2Fa%2F$&key=retry-$-2";
     let requests = session.rewrite(build_request("POST /b", &template.replace('$', &uuids[0])));
     assert_eq!(requests.candidate.body, template.replace('$', &uuids[2]));
@@ -156,7 +156,7 @@ fn a_session_cookie_outlives_any_number_of_other_identifiers() {
             .with_header("set-cookie", &format!("sid={}; Path=/", draw_cookie(execution)))
     });
     assert_eq!(description, "match");
-    let cookies = session.get_screened_executions().map(draw_cookie);
+    let cookies = session.get_learned_executions().map(draw_cookie);
     for _ in 0..3000 {
         session.compare_service("POST /carts", respond_with_serial);
         let headers = Headers::from_iter([("cookie", format!("a=1; sid={}", cookies[0]))]);
@@ -178,7 +178,7 @@ fn a_code_sent_by_text_message_is_rewritten() {
             .with_call("POST /sms", &format!("text=Your+code+is+{}", draw_code(execution)))
     });
     assert_eq!(description, "match");
-    let bodies = session.get_screened_executions().map(|found| format!("otp={}", draw_code(found)));
+    let bodies = session.get_learned_executions().map(|found| format!("otp={}", draw_code(found)));
     assert_eq!(
         session.rewrite(build_request("POST /verify", &bodies[0])).candidate.body,
         bodies[2]
@@ -194,7 +194,7 @@ fn a_token_in_an_html_form_is_rewritten() {
     });
     assert_eq!(description, "match");
     let bodies =
-        session.get_screened_executions().map(|found| format!("csrf={}", draw_token(found)));
+        session.get_learned_executions().map(|found| format!("csrf={}", draw_token(found)));
     assert_eq!(session.rewrite(build_request("POST /form", &bodies[0])).control.body, bodies[1]);
 }
 
@@ -250,7 +250,7 @@ proptest! {
         let mut session = Session { seed, ..Session::new() };
         let service = |execution| respond_with_text("handle", &draw_token(execution));
         prop_assert_eq!(session.describe_service("POST /a", service), "match");
-        let bodies = session.get_screened_executions().map(|found| format!(r#"{{"a":"{}"}}"#, draw_token(found)));
+        let bodies = session.get_learned_executions().map(|found| format!(r#"{{"a":"{}"}}"#, draw_token(found)));
         prop_assert_eq!(session.rewrite(build_request("POST /b", &bodies[0])).candidate.body, &bodies[2]);
     }
 

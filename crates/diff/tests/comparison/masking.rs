@@ -43,7 +43,7 @@ fn a_masked_credential_and_time_are_generated_and_the_credential_is_rewritten() 
         respond_ok(&format!(r#"{{"session":"{token}","at":"{time}"}}"#))
     });
     assert_eq!(description, "match");
-    let tokens = session.get_screened_executions().map(draw_token);
+    let tokens = session.get_learned_executions().map(draw_token);
     let mut request = build_request("GET /me", "");
     request.headers.push("authorization", format!("Bearer {}", tokens[0]).as_bytes());
     let headers = session.rewrite(request).candidate.headers;
@@ -109,6 +109,18 @@ fn examples_show_the_tokens_of_the_capture() {
 }
 
 #[test]
+fn a_short_word_keeps_its_token_only_in_the_context_that_the_capture_has() {
+    let masker = Session::with_policy(POLICY).masker.unwrap();
+    let address = masker.tokenize_text("78 Hawthorn Road");
+    let (saved_text, last_word) =
+        (format!(r#"{{"delivery_address":"{address}"}}"#), &address[12..]);
+    let scrub_text = |text: &str| masker.scrub_new_text(text, &[saved_text.as_bytes()]);
+    assert_eq!(scrub_text(&saved_text), saved_text);
+    let invented_text = format!(r#"{{"delivery_address":"5 Invented {last_word}"}}"#);
+    assert!(!scrub_text(&invented_text).contains(last_word));
+}
+
+#[test]
 fn a_wrong_amount_whose_token_is_the_right_amount_is_a_mismatch() {
     let mut session = Session::with_policy(
         r#"[inbound."GET /me"]
@@ -121,7 +133,7 @@ fn a_wrong_amount_whose_token_is_the_right_amount_is_a_mismatch() {
 }
 
 #[test]
-fn without_a_control_only_a_tokenized_field_is_compared_by_its_token() {
+fn only_a_tokenized_field_is_compared_by_its_token() {
     const KEEPING_POLICY: &str = r#"
         [inbound."GET /me"]
         keep = [
@@ -155,12 +167,12 @@ fn without_a_control_only_a_tokenized_field_is_compared_by_its_token() {
     ];
     for (index, build_behavior) in behaviors.into_iter().enumerate() {
         let describe = |policy, production_total: &str| {
-            let mut session = Session::with_policy(policy).without_control();
-            session.describe("GET /me", [production_total, "", "9445"].map(build_behavior))
+            let mut session = Session::with_policy(policy);
+            session.describe("GET /me", [production_total, "9445", "9445"].map(build_behavior))
         };
         let token = Session::with_policy("").masker.unwrap().tokenize_text("9445");
         let description = describe(KEEPING_POLICY, &token);
-        assert!(description.ends_with(" changed"), "case {index}: {description}");
+        assert!(description.ends_with(" changed (unattributed)"), "case {index}: {description}");
         assert_eq!(describe(KEEPING_POLICY, "9445"), "match", "case {index}");
         assert_eq!(describe(TOKENIZING_POLICY, "9445"), "match", "case {index}");
     }
@@ -196,7 +208,7 @@ proptest! {
                 .with_row("logins", "", &format!("hash={digest},code={code},token={token}"))
         });
         prop_assert_eq!(description, "match");
-        let [production, control, candidate] = session.get_screened_executions().map(|execution| {
+        let [production, control, candidate] = session.get_learned_executions().map(|execution| {
             let [cookie, token, code] = draw_values(execution);
             format!("otp={code}&t={token}&c={cookie}")
         });
@@ -206,22 +218,21 @@ proptest! {
 }
 
 #[test]
-fn without_a_control_a_tokenized_time_must_have_the_token_of_a_near_one() {
-    let unverified = "masking; body.at changed (unattributed)";
-    for (production, candidate, expected) in [
-        ("1984-03-21", "1984-03-20", unverified),
-        ("2027-01-07T12:30:58.123Z", "2027-01-07T12:31:02.456Z", "match"),
-        ("2027-01-07T12:30:58.123Z", "2027-01-07T13:30:58.123Z", unverified),
-        ("2027-01-07 00:00:20+01:00", "2027-01-06 23:59:50+01:00", "match"),
-        ("Due at 23:59.", "Due at 00:00.", "match"),
-        ("Due at 12:30.", "Due at 12:45.", unverified),
-        ("1799325000", "1799325003", "match"),
-        ("1799325000", "1799328600", unverified),
-        ("1799323200504", "1799323202371", "match"),
+fn a_tokenized_time_is_compared_with_the_controls() {
+    let mismatch = "mismatch; body.at changed";
+    for (production, control, wrong_time) in [
+        ("1984-03-21", "1984-03-21", "1984-03-20"),
+        ("2027-01-07T12:30:58.123Z", "2027-01-07T12:31:02.456Z", "2027-01-07T13:30:58.123Z"),
+        ("2027-01-07 00:00:20+01:00", "2027-01-06 23:59:50+01:00", "2027-01-06 23:59:50+02:00"),
+        ("Due at 23:59.", "Due at 00:00.", "Due at 00:15."),
+        ("1799325000", "1799325003", "1799328600"),
+        ("1799323200504", "1799323202371", "1799326802371"),
     ] {
-        let sides = [production, "", candidate].map(|time| respond_with_text("at", time));
-        let mut session = Session::with_policy(POLICY).without_control();
-        assert_eq!(session.describe("GET /me", sides), expected, "{candidate}");
+        for (candidate, expected) in [(control, "match"), (wrong_time, mismatch)] {
+            let sides = [production, control, candidate].map(|time| respond_with_text("at", time));
+            let description = Session::with_policy(POLICY).describe("GET /me", sides);
+            assert_eq!(description, expected, "{candidate}");
+        }
     }
 }
 
@@ -246,29 +257,22 @@ fn a_boolean_that_masking_clears_is_compared_with_the_control() {
 }
 
 #[test]
-fn without_a_control_a_boolean_that_masking_clears_is_no_match_and_no_mismatch() {
-    let sides = [r#"{"has_lupus":true}"#; 3].map(respond_ok);
-    let description = Session::with_policy(POLICY).without_control().describe("GET /me", sides);
-    assert!(description.starts_with("masking; body.has_lupus changed"), "{description}");
-}
-
-#[test]
-fn without_a_control_a_digest_that_is_not_productions_is_inconclusive() {
-    let mut session = Session::new().without_control();
+fn a_digest_that_is_not_productions_is_compared_with_the_controls() {
+    let mut session = Session::new();
     for (index, total) in [5, 5, 6, 5].into_iter().enumerate() {
         let description = session.describe_service("GET /a", |execution| {
-            let digest = Random(execution.select(1, 2)).fork(index as u64).draw_text(HEX, 64);
             let total = execution.select(5, total);
+            let secret = Random((execution.role == Role::Production).into());
+            let digest = secret.fork(index as u64).fork(total).draw_text(HEX, 64);
             respond_ok(&format!(r#"{{"signature":"{digest}","total":{total}}}"#))
         });
-        let expected = if total == 5 { "masking;" } else { "mismatch;" };
-        assert!(description.starts_with(expected), "request {index}: {description}");
-        assert!(description.contains("body.signature changed (unattributed)"), "{description}");
+        let mismatch = "mismatch; body.signature changed; body.total changed";
+        assert_eq!(description, if total == 5 { "match" } else { mismatch }, "request {index}");
     }
 }
 
 #[test]
-fn without_a_control_a_wrong_date_is_no_match_although_it_is_the_value_of_productions_token() {
+fn a_wrong_date_is_a_mismatch_although_it_is_the_value_of_productions_token() {
     let policy = "[inbound.'POST /a']";
     let masker = Session::with_policy(policy).masker.unwrap();
     let dates = (1950..2000).flat_map(|year| {
@@ -277,11 +281,10 @@ fn without_a_control_a_wrong_date_is_no_match_although_it_is_the_value_of_produc
         })
     });
     // A candidate that subtracts one day from the token returns the real date.
-    let [date, _] = { dates }.find(|[date, next]| masker.tokenize_text(date) == *next).unwrap();
-    let sides = [&*format!(r#"{{"born":"{date}"}}"#); 3].map(respond_ok);
-    let mut session = Session::with_policy(policy).without_control();
-    let description = session.describe(&format!("POST /a?born={date}"), sides);
-    assert!(description.starts_with("masking; body.born changed"), "{description}");
+    let [date, token] = { dates }.find(|[date, next]| masker.tokenize_text(date) == *next).unwrap();
+    let sides = [&date, &token, &date].map(|date| respond_with_text("born", date));
+    let description = Session::with_policy(policy).describe(&format!("POST /a?born={date}"), sides);
+    assert_eq!(description, "mismatch; body.born changed");
 }
 
 #[test]

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use crate::support::*;
 
-const STRATEGIES: [Strategy; 2] = [Strategy::Lane, Strategy::SessionReplay];
 /// The requests of one run.
 const REQUEST_COUNT: usize = 50;
 
@@ -45,7 +44,7 @@ const POSITIONS: [(&str, BuildBehavior); 4] = [
     }),
 ];
 
-/// Compares the requests of `run_count` runs, with alternating strategies, and counts each description.
+/// Compares the requests of `run_count` runs and counts each description.
 /// `service` also gets a seed that stands for the request's data.
 fn count_verdicts(
     run_count: u64,
@@ -53,8 +52,7 @@ fn count_verdicts(
 ) -> BTreeMap<String, usize> {
     let mut counts = BTreeMap::new();
     for seed in 0..run_count {
-        let strategy = STRATEGIES[seed as usize % 2];
-        let mut session = Session { seed, strategy, ..Session::new() };
+        let mut session = Session { seed, ..Session::new() };
         for index in 0..REQUEST_COUNT as u64 {
             session.state = Default::default();
             let data = Random(!seed).fork(index);
@@ -280,23 +278,14 @@ fn a_signature_with_the_wrong_key_is_a_mismatch() {
 
 #[test]
 fn a_signature_of_a_serial_is_checked_where_the_sides_have_equal_inputs() {
-    for strategy in STRATEGIES {
-        for (field, build_behavior) in POSITIONS {
-            for (key, expected) in [(1, "match".into()), (2, format!("mismatch; {field} changed"))]
-            {
-                let mut session = Session { strategy, is_verified: true, ..Session::new() };
-                for _ in 0..20 {
-                    let description = session.describe_service("POST /a", |execution| {
-                        build_behavior(&sign_message(execution.select(1, key), execution.serial))
-                    });
-                    assert_eq!(description, expected, "{strategy:?}");
-                    assert!(
-                        key == 1
-                            || !session.is_screened_match
-                            || session.needs_verification
-                            || field.starts_with("orders")
-                    );
-                }
+    for (field, build_behavior) in POSITIONS {
+        for (key, expected) in [(1, "match".into()), (2, format!("mismatch; {field} changed"))] {
+            let mut session = Session::new();
+            for _ in 0..20 {
+                let description = session.describe_service("POST /a", |execution| {
+                    build_behavior(&sign_message(execution.select(1, key), execution.serial))
+                });
+                assert_eq!(description, expected);
             }
         }
     }
@@ -338,7 +327,7 @@ fn a_regression_next_to_noise_is_a_mismatch() {
 }
 
 #[test]
-fn a_screening_shows_no_match_where_the_rounds_show_a_mismatch() {
+fn a_changed_format_of_a_known_random_value_is_a_mismatch() {
     let regressions: [fn(&str) -> String; 5] = [
         |value| value.into(),
         |value| format!("{value}0000"),
@@ -349,24 +338,19 @@ fn a_screening_shows_no_match_where_the_rounds_show_a_mismatch() {
     let mut mismatch_count = 0;
     for (seed, (name, generate)) in (0..).zip(RANDOM_IDS) {
         for (field, build_behavior) in POSITIONS {
-            let strategy = STRATEGIES[seed as usize % 2];
-            let mut session = Session { seed, strategy, is_verified: true, ..Session::new() };
+            let mut session = Session { seed, ..Session::new() };
             for index in 0..200 {
                 session.state = Default::default();
                 let regress = regressions[if index < 100 { 0 } else { index % regressions.len() }];
                 let description = session.describe_service("POST /a", |execution| {
-                    // Both stages see the same values of a request that may have a regression.
+                    // Every round sees the same values of a request that may have a regression.
                     let fixed = Random(seed).fork(index as u64).fork(execution.role as u64);
                     let random = if index < 100 { execution.random } else { fixed };
                     let value = generate(Execution { random, ..execution });
                     build_behavior(execution.select(&value, &regress(&value)))
                 });
-                let is_mismatch = description.starts_with("mismatch");
-                mismatch_count += usize::from(is_mismatch);
-                assert!(
-                    !is_mismatch || !session.is_screened_match || session.needs_verification,
-                    "{name} in {field}, request {index}: {description}"
-                );
+                assert!(index >= 100 || description == "match", "{name} in {field}: {description}");
+                mismatch_count += usize::from(description.starts_with("mismatch"));
             }
         }
     }
@@ -384,24 +368,19 @@ fn a_constant_in_place_of_a_random_value_is_found_however_rare_it_is() {
             let random = execution.select(execution.random, constant);
             respond_with_text("token", &random.draw_text(HEX, 32))
         });
-        // Its first occurrence is like any other value.
-        let expected =
-            if is_affected && index > 100 { "mismatch; body.token reused" } else { "match" };
+        let expected = if is_affected { "mismatch; body.token reused" } else { "match" };
         assert_eq!(description, expected, "request {index}");
     }
 }
 
 #[test]
-fn a_constant_is_found_at_once_in_a_request_that_only_a_lane_reproduces() {
+fn a_constant_is_found_at_once_after_one_random_value() {
     let mut session = Session::new();
     for (is_affected, expected) in [(false, "match"), (true, "mismatch; body.token reused")] {
         let description = session.describe_service("POST /a", |execution| {
             let constant = if is_affected { Random(0) } else { execution.random };
             let token = execution.select(execution.random, constant).draw_text(HEX, 32);
-            match execution.is_alone || execution.role == Role::Production {
-                true => respond_with_text("token", &token),
-                false => respond(404, "{}"),
-            }
+            respond_with_text("token", &token)
         });
         assert_eq!(description, expected);
     }
@@ -414,7 +393,7 @@ fn a_value_that_is_productions_at_another_time_is_no_noise() {
         round_count.update(|count| {
             count + usize::from(execution.is_alone && execution.role == Role::Candidate)
         });
-        // A lane moves the clock to the request's end in its sixth round.
+        // The engine moves the clock to the request's end in its sixth round.
         let is_late = execution.role == Role::Production || round_count.get() > 5;
         respond_with_field("refund", if is_late { execution.select(750, 1000) } else { 1000 })
     });
@@ -422,16 +401,12 @@ fn a_value_that_is_productions_at_another_time_is_no_noise() {
 }
 
 #[test]
-fn a_known_regression_is_shown_twice_and_the_concurrent_replay_can_be_one_of_those_times() {
+fn a_known_regression_needs_one_round() {
     let mut session = Session::new();
-    for (is_shown_concurrently, expected_round_count) in [(true, 8), (true, 1), (false, 2)] {
+    for expected_round_count in [8, 1] {
         session.counters.round_count = 0;
         let description = session.describe_service("GET /a", |execution| {
-            match execution.is_alone || is_shown_concurrently || execution.role == Role::Production
-            {
-                true => respond_with_field("total", execution.select(5, 6)),
-                false => respond_with_field("total", execution.select(3, 4)),
-            }
+            respond_with_field("total", execution.select(5, 6))
         });
         assert_eq!(description, "mismatch; body.total changed");
         assert_eq!(session.counters.round_count, expected_round_count);
@@ -451,7 +426,7 @@ fn a_failed_attempt_at_pairing_two_transactions_is_no_reuse() {
         let [left, right] = sides.map(|(total, seed)| build_side(total, Random(seed)).observe(&[]));
         let (effects, time) =
             ([&left.effects[0], &right.effects[0]], CAPTURE_TIME.parse().unwrap());
-        session.comparator.pair_effects(&mut Default::default(), effects, None, time).is_some()
+        session.comparator.pair_effects(&mut Default::default(), effects, time)
     };
     let attempts = [[(5, 1), (6, 2)], [(5, 1), (5, 3)], [(6, 4), (6, 2)], [(7, 1), (7, 5)]];
     assert_eq!(attempts.map(can_pair), [false, true, true, false]);
@@ -459,12 +434,10 @@ fn a_failed_attempt_at_pairing_two_transactions_is_no_reuse() {
 
 #[test]
 fn the_reverse_of_an_order_by_tokens_is_a_mismatch_even_where_it_is_productions() {
-    for strategy in STRATEGIES {
-        let mut session = Session { strategy, ..Session::new() };
-        let sides = ["[1,2]", "[2,1]", "[1,2]"].map(|order| respond_with_field("ids", order));
-        let description = session.describe("GET /a", sides);
-        assert!(description.starts_with("mismatch; body.ids"), "{strategy:?}: {description}");
-    }
+    let mut session = Session::new();
+    let sides = ["[1,2]", "[2,1]", "[1,2]"].map(|order| respond_with_field("ids", order));
+    let description = session.describe("GET /a", sides);
+    assert!(description.starts_with("mismatch; body.ids"), "{description}");
 }
 
 #[test]
@@ -476,4 +449,69 @@ fn a_random_value_that_production_lacks_is_no_mismatch() {
             .with_header("set-cookie", &format!("sid={}", execution.random.draw_text(HEX, 32))),
     });
     assert!(counts.keys().all(|description| description.starts_with("state;")), "{counts:?}");
+}
+
+#[test]
+fn a_short_random_code_is_learned_although_the_control_differs_in_a_row_each_time() {
+    let (mut session, execution_count) = (Session::new(), std::cell::Cell::new(0));
+    for index in 0..3 {
+        let description = session.describe_service("POST /a", |execution| {
+            execution_count.update(|count| count + u32::from(execution.is_alone));
+            let response = respond_with_text("pin", &execution.random.draw_text(DIGITS, 4));
+            // A job runs on both sides in every other round.
+            match execution.is_alone && (execution_count.get() - 1) / 2 % 2 == 1 {
+                true => response.with_row("heartbeats", "", "id=1"),
+                false => response,
+            }
+        });
+        assert_eq!(description, "match", "request {index}");
+    }
+}
+
+#[test]
+fn a_mismatch_that_another_comparator_has_confirmed_needs_one_round() {
+    let profile = shadowtee_diff::SharedProfile::default();
+    let round_counts = [(); 2].map(|()| {
+        let mut session = Session::new();
+        session.comparator = session.comparator.with_profile(profile.clone());
+        let sides = [5, 5, 6].map(|total| respond_with_field("total", total));
+        assert_eq!(session.describe("GET /a", sides), "mismatch; body.total changed");
+        session.counters.round_count
+    });
+    assert_eq!(round_counts, [8, 1]);
+}
+
+#[test]
+fn a_request_that_was_not_reproduced_does_not_stop_the_rounds_for_a_varying_field() {
+    let mut session = Session::new();
+    let sides = ["spring", "autumn", "autumn"].map(|banner| respond_with_text("banner", banner));
+    assert!(session.describe("GET /a", sides).starts_with("state"));
+    // Production has `spring`. These are the candidate's and the control's values in each round.
+    for rounds in [
+        [("autumn", "spring"), ("autumn", "autumn"), ("spring", "spring")],
+        [("autumn", "autumn"), ("autumn", "autumn"), ("spring", "spring")],
+    ] {
+        let execution_count = std::cell::Cell::new(0);
+        let description = session.describe_service("GET /a", |execution| {
+            let (candidate, control) = rounds[execution_count.get() / 2 % rounds.len()];
+            execution_count.update(|count| count + usize::from(execution.is_alone));
+            let banner =
+                if execution.is_alone { execution.select(control, candidate) } else { "spring" };
+            respond_with_text("banner", banner)
+        });
+        assert_eq!(description, "match");
+    }
+}
+
+#[test]
+fn a_path_that_the_control_has_left_on_warm_processes_needs_twenty_rounds() {
+    let execution_count = std::cell::Cell::new(0);
+    let description = Session::new().describe_service("POST /a", |execution| {
+        let round_index = execution_count.get() / 2;
+        execution_count.update(|count| count + usize::from(execution.is_alone));
+        let has_other_path =
+            execution.is_alone && execution.select(matches!(round_index, 0 | 2), round_index < 16);
+        respond_ok("{}").with_call(if has_other_path { "POST /second" } else { "POST /first" }, "")
+    });
+    assert_eq!(description, "match");
 }

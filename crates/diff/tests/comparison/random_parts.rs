@@ -47,6 +47,23 @@ fn a_wrong_account_beside_a_random_value_is_a_mismatch() {
 }
 
 #[test]
+fn a_random_code_at_the_end_of_a_long_text_is_checked_like_any_other() {
+    let prefix = "<p>Thank you for your order.</p> ".repeat(300);
+    for (is_code_fixed, expected) in [(false, "match"), (true, "mismatch; body.text reused")] {
+        let mut session = Session::new();
+        for _ in 0..3 {
+            let description = session.describe_service("POST /a", |execution| {
+                let is_fixed = is_code_fixed && execution.role == Role::Candidate;
+                let code = if is_fixed { Random(1) } else { execution.random }.draw_text(HEX, 16);
+                respond_with_text("text", &format!("{prefix}Your code is {code}"))
+            });
+            assert_eq!(description, expected);
+            session.state = Default::default();
+        }
+    }
+}
+
+#[test]
 fn each_side_gets_its_own_key_back_in_a_url_that_has_a_known_key() {
     let (mut session, keys) = (Session::new(), [1, 2, 3].map(|seed| Random(seed).draw_uuid()));
     let production = session.build_production(
@@ -95,7 +112,7 @@ fn the_claims_of_a_token_with_a_random_one_are_compared() {
     }
 }
 
-/// Only the key `access` is known to the comparator.
+/// Only the keys `access` and `refresh` are known to the comparator.
 fn check_signing_keys(control_key: &str, candidate_key: &str, expected: &str) {
     use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
@@ -106,8 +123,9 @@ fn check_signing_keys(control_key: &str, candidate_key: &str, expected: &str) {
         format!("{message}.{}", BASE64_URL_SAFE_NO_PAD.encode(words.as_flattened()))
     };
     let mut session = Session::new();
-    session.comparator = session.comparator.with_token_verifier(move |token| {
-        sign_message("access", token.rsplit_once('.').unwrap().0) == token
+    session.comparator = session.comparator.with_secret_finder(move |token| {
+        let message = token.rsplit_once('.').unwrap().0;
+        ["access", "refresh"].iter().position(|key| sign_message(key, message) == token)
     });
     let service = |execution: Execution| {
         let claims = format!(r#"{{"jti":"{}"}}"#, execution.random.draw_uuid());
@@ -125,13 +143,17 @@ fn check_signing_keys(control_key: &str, candidate_key: &str, expected: &str) {
 fn a_token_that_only_the_control_signs_validly_is_a_mismatch() {
     check_signing_keys("access", "access", "match");
     check_signing_keys("refresh", "refresh", "match");
-    check_signing_keys("access", "refresh", "mismatch; body.token.(claims).(verified) changed");
+    check_signing_keys("unknown", "unknown", "match");
+    for (control_key, candidate_key) in [("access", "refresh"), ("refresh", "unknown")] {
+        let expected = "mismatch; body.token.(claims).(verified) changed";
+        check_signing_keys(control_key, candidate_key, expected);
+    }
 }
 
 #[test]
 #[should_panic(expected = "unexpected verdict: match")]
 fn a_change_between_two_unknown_signing_keys_is_a_mismatch() {
-    check_signing_keys("refresh", "other", "mismatch");
+    check_signing_keys("unknown", "other", "mismatch");
 }
 
 #[test]
@@ -246,4 +268,40 @@ fn rows_that_are_sorted_by_time_ordered_keys_match_while_the_clock_stands_still(
         });
         assert_eq!(descriptions, ["match"], "{row_count}");
     }
+}
+
+#[test]
+fn a_random_token_after_a_prefix_must_be_the_one_that_the_response_has() {
+    for (candidate_index, expected) in [(0, "match"), (1, "mismatch")] {
+        let description = Session::new().describe_service("POST /a", |execution| {
+            let [order_id, reference] = [0, execution.select(0, candidate_index)]
+                .map(|index| execution.random.fork(index).draw_text(HEX, 32));
+            respond_with_text("order_id", &order_id)
+                .with_call("POST /charges", &format!(r#"{{"reference":"order-{reference}"}}"#))
+        });
+        assert!(description.starts_with(expected), "{description}");
+    }
+}
+
+#[test]
+fn a_random_sample_of_rows_is_no_mismatch() {
+    let cuisines = ["japanese", "lebanese", "american", "vietnamese", "caribbean", "ethiopian"];
+    let mut failures = Vec::new();
+    for seed in 0..60 {
+        let mut session = Session { seed, ..Session::new() };
+        for index in 0..3 {
+            let description = session.describe_service("GET /a", |execution| {
+                let mut ids = Vec::from_iter(100..300);
+                ids.sort_by_cached_key(|&id| execution.random.fork(id as u64).0);
+                let format_item =
+                    |id: &usize| format!(r#"{{"id":{id},"cuisine":"{}"}}"#, cuisines[id % 6]);
+                let items = Vec::from_iter(ids[..20].iter().map(format_item));
+                respond_with_field("items", format!("[{}]", items.join(",")))
+            });
+            if description.starts_with("mismatch") {
+                failures.push(format!("seed {seed}, request {index}: {description}"));
+            }
+        }
+    }
+    assert_eq!(failures, [""; 0]);
 }

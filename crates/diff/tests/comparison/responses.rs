@@ -83,14 +83,10 @@ fn an_array_in_another_order_is_reported_once() {
 }
 
 #[test]
-fn an_outage_in_production_is_no_mismatch_with_or_without_a_control() {
-    for mut session in [Session::new(), Session::new().without_control()] {
-        let sides = [503, 200, 200].map(|status| respond(status, "{}"));
-        assert_eq!(
-            session.describe("GET /a", sides),
-            "production_failed; status changed (unattributed)"
-        );
-    }
+fn an_outage_in_production_is_no_mismatch() {
+    let sides = [503, 200, 200].map(|status| respond(status, "{}"));
+    let description = Session::new().describe("GET /a", sides);
+    assert_eq!(description, "production_failed; status changed (unattributed)");
 }
 
 #[test]
@@ -104,7 +100,10 @@ fn failures_are_blamed_only_on_a_candidate_that_fails_alone() {
         "control_failed; status failed (unattributed)"
     );
     assert_eq!(describe([ok(), timeout(), ok()]), "match");
-    assert_eq!(describe([timeout(), ok(), ok()]), "production_failed");
+    assert_eq!(
+        describe([timeout(), ok(), ok()]),
+        "production_failed; status changed (unattributed)"
+    );
 }
 
 #[test]
@@ -144,8 +143,8 @@ fn a_shared_caveat_names_the_reason_but_excuses_nothing_that_the_control_confirm
 }
 
 #[test]
-fn without_a_control_the_candidates_own_variation_is_noise() {
-    let mut session = Session::new().without_control();
+fn the_noise_of_one_route_excuses_nothing_on_another() {
+    let mut session = Session::new();
     let description = session.describe_service("GET /a", |execution| {
         let (id, time) = (execution.serial, execution.format_time());
         respond_ok(&format!(r#"{{"id":{id},"at":"{time}","total":5}}"#))
@@ -154,7 +153,7 @@ fn without_a_control_the_candidates_own_variation_is_noise() {
     let production = r#"{"id":9,"at":"2027-01-07T12:00:00Z","total":5}"#;
     let candidate = r#"{"id":8,"at":"2020-01-01T00:00:00Z","total":5000000000}"#;
     assert_eq!(
-        session.describe("GET /b", [production, "", candidate].map(respond_ok)),
+        session.describe("GET /b", [production, production, candidate].map(respond_ok)),
         "mismatch; body.id changed; body.at changed; body.total changed"
     );
 }
@@ -226,7 +225,7 @@ fn evidence_is_built_only_for_the_first_examples_of_a_group() {
 }
 
 #[test]
-fn a_screening_holds_no_body_and_the_evidence_is_still_complete() {
+fn the_evidence_of_a_first_mismatch_is_complete() {
     let build_response = |total: u32| {
         let text = "word ".repeat(300);
         respond_ok(&format!(r#"{{"first":"{text}","total":{total},"last":"{text}"}}"#))
@@ -242,8 +241,6 @@ fn a_screening_holds_no_body_and_the_evidence_is_still_complete() {
         let evidence = session.compare("GET /a", build_sides()).evidence;
         assert!(evidence.as_ref().unwrap().production.response.body.contains("word word"));
         assert_eq!(evidence, reference.compare("GET /a", build_sides()).evidence);
-        let byte_count = session.screening_byte_count - size_of::<shadowtee_diff::Screening>();
-        assert!(byte_count < 500, "{byte_count}");
     }
 }
 
@@ -375,7 +372,7 @@ fn a_byte_order_mark_is_compared() {
 #[test]
 fn an_entity_tag_and_a_request_count_are_compared_with_the_controls() {
     let describe = |name, values: [&str; 3], candidate_body| {
-        let mut session = Session { is_verified: true, ..Session::new() };
+        let mut session = Session::new();
         session.describe_service("GET /a", |execution| {
             let response = respond_ok(execution.select("[1]", candidate_body));
             response.with_header(name, values[execution.role as usize])
@@ -389,7 +386,7 @@ fn an_entity_tag_and_a_request_count_are_compared_with_the_controls() {
         );
     }
     assert_eq!(describe("etag", ["7", "8", "0"], "[ 1 ]"), "match");
-    let mut session = Session { is_verified: true, ..Session::new() };
+    let mut session = Session::new();
     let description = session.describe_service("GET /a", |execution| {
         respond_ok("{}").with_header("etag", &execution.random.draw_text(HEX, 32))
     });
@@ -436,4 +433,12 @@ fn only_a_candidate_that_adds_an_unaccepted_content_coding_is_a_mismatch() {
 fn a_key_that_a_response_issues_is_compared_as_a_value() {
     let sides = ["a", "a", "b"].map(|key| respond_ok("{}").with_header("x-new-api-key", key));
     assert_eq!(Session::new().describe("GET /a", sides), "mismatch; headers.x-new-api-key changed");
+}
+
+#[test]
+fn two_long_fields_with_one_prefix_are_two_differences() {
+    let key = "section_".repeat(40);
+    let bodies = [5, 5, 6].map(|it| format!(r#"{{"{key}":{{"label":{it},"total":{it}}}}}"#));
+    let comparison = Session::new().compare("GET /a", bodies.map(|body| respond_ok(&body)));
+    assert_eq!(comparison.verdict.differences.len(), 2);
 }

@@ -33,19 +33,18 @@ fn a_rule_applies_between_the_sides_and_against_production_in_every_channel() {
         ("orders.n", |value| respond_ok("").with_row("orders", "", &format!("id=1,n={value}"))),
     ];
     for (field, build_behavior) in cases {
-        let describe = |rule, values: [&str; 3], is_verified| {
-            let session = Session::with_rules(&format!("rule = [{{ field = '{field}', {rule} }}]"));
-            Session { is_verified, ..session }.describe("POST /b", values.map(build_behavior))
+        let describe = |rule, values: [&str; 3]| {
+            let mut session =
+                Session::with_rules(&format!("rule = [{{ field = '{field}', {rule} }}]"));
+            session.describe("POST /b", values.map(build_behavior))
         };
         let tolerate = "action = 'tolerate', tolerance = 1";
-        for is_verified in [false, true] {
-            for values in [["5", "6", "6"], ["5", "5", "6"], ["5", "6", "5"], ["5", "6", "5.5"]] {
-                for rule in ["action = 'ignore'", tolerate] {
-                    assert_eq!(describe(rule, values, is_verified), "match", "{field} {values:?}");
-                }
+        for values in [["5", "6", "6"], ["5", "5", "6"], ["5", "6", "5"], ["5", "6", "5.5"]] {
+            for rule in ["action = 'ignore'", tolerate] {
+                assert_eq!(describe(rule, values), "match", "{field} {values:?}");
             }
-            let expected = format!("mismatch; {field} changed");
-            assert_eq!(describe(tolerate, ["5", "6", "8"], is_verified), expected);
         }
+        let expected = format!("mismatch; {field} changed");
+        assert_eq!(describe(tolerate, ["5", "6", "8"]), expected);
     }
 }

@@ -11,6 +11,7 @@ fn to_value(bytes: impl AsRef<[u8]>) -> WriteValue {
 
 fn build_message(topic: &str, key: &str, value: impl AsRef<[u8]>) -> StoreWrite {
     StoreWrite {
+        order_group: 0,
         is_no_op: false,
         source: "bus".into(),
         operation: "produce".into(),
@@ -48,6 +49,27 @@ fn a_wrong_missing_or_extra_write_is_a_mismatch_that_names_its_field() {
         ),
     ] {
         assert_eq!(describe_writes("", &[paid()], &candidate), expected);
+    }
+}
+
+#[test]
+fn the_fields_of_a_hash_with_random_names_are_paired_by_their_values() {
+    for (last_task, expected) in [("mail", "match"), ("print", "mismatch")] {
+        let mut session = Session::new();
+        for _ in 0..8 {
+            let description = session.describe_service("POST /a", |execution| {
+                let tasks = ["notify", "charge", "invoice", execution.select("mail", last_task)];
+                let fields = (0..).zip(tasks).map(|(index, task)| {
+                    (
+                        execution.random.fork(index).draw_uuid(),
+                        to_value(format!(r#"{{"task":"{task}"}}"#)),
+                    )
+                });
+                let parts = vec![("fields".into(), WriteValue::Map(fields.collect()))];
+                publish(&[StoreWrite { parts, ..build_message("unacked", "unacked", "") }])
+            });
+            assert_eq!(description.split(';').next(), Some(expected), "{description}");
+        }
     }
 }
 

@@ -36,6 +36,8 @@ pub struct DecodedMessage {
     pub trailers: Headers,
     /// The details of the status as an array, or empty.
     pub details: Document,
+    /// The compression of the body or of any of its messages, or empty.
+    pub compression: String,
 }
 
 impl DecodedMessage {
@@ -161,6 +163,7 @@ impl Call {
             false if is_truncated => (self.decompress)(body, &codings).unwrap_or_default().into(),
             false => (self.decompress)(body, &codings)?.into(),
         };
+        decoded.compression = codings;
         decoded.body.json.reserve(2 * body.len() + 2);
         let (protocol, body) = match format.protocol {
             None if is_truncated || (decoded.body.is_verbatim && body.is_empty()) => {
@@ -186,7 +189,10 @@ impl Call {
             let content = match flags & COMPRESSED_FLAG {
                 0 => Cow::Borrowed(content),
                 _ if coding.is_empty() => return Err(CodecError::Invalid("compressed frame")),
-                _ => (self.decompress)(content, &coding)?.into(),
+                _ => {
+                    decoded.compression.clone_from(&coding);
+                    (self.decompress)(content, &coding)?.into()
+                }
             };
             byte_count += content.len();
             if byte_count > MAX_DECOMPRESSED_BYTES || message_count == MAX_MESSAGE_COUNT {

@@ -10,23 +10,23 @@ use futures::future::BoxFuture;
 use http::header::{HOST, UPGRADE};
 use hyper::body::Incoming;
 use shadowtee_capture::{
-    BAGGAGE_HEADER, CallContext, Failure, Headers, Outcome, PartialResponse, Request, Response,
-    Scheme, UNENDED_STREAM_HEADER,
+    BAGGAGE_HEADER, CallContext, Failure, Headers, Outcome, PartialResponse, Request, Scheme,
+    UNENDED_STREAM_HEADER,
 };
-use shadowtee_codec::route::match_template;
 use shadowtee_codec::{RpcFormat, RpcProtocol};
-use shadowtee_config::{Endpoint, Origin, Stub};
+use shadowtee_config::{Endpoint, Origin};
 
 use super::connection::Connection;
+use super::pacing::spread_body;
 use super::request_body::BodyReader;
-use super::response::{ResponseBody, build_refusal, convert_response, spread_body};
+use super::response::{ResponseBody, build_refusal, convert_response};
 use super::worker_link::WorkerLink;
 use crate::RefusalReason;
 use crate::protocol::{Reply, ServerMessage, WireContext};
 
 /// A recorded timeout stalls this much longer than in production, so that the client's own timeout
 /// expires first.
-const TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
+pub const TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
 /// How long a client has the head of a partial response before its body fails.
 const HEAD_DELAY: Duration = Duration::from_millis(20);
 /// After this long without data, the worker is asked whether an open request is a two-way stream.
@@ -35,36 +35,6 @@ const OPEN_CALL_DELAY: Duration = Duration::from_millis(10);
 const EMPTY_CALL_DELAY: Duration = Duration::from_millis(250);
 /// An RPC client that leaves its request open for this long is waiting for a streamed response.
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
-
-pub(super) struct CompiledStub {
-    method: Option<String>,
-    origin: Origin,
-    template: String,
-    response: Response,
-}
-
-impl CompiledStub {
-    pub(super) fn compile(stub: &Stub) -> Option<Self> {
-        let (origin, template) = Origin::split_url(&stub.url)?;
-        let response = Response {
-            status: stub.status,
-            headers: stub.headers.iter().collect(),
-            body: stub.body.clone().into(),
-            trailers: Headers::default(),
-        };
-        let template = if template.is_empty() { "/" } else { template }.into();
-        Some(Self { method: stub.method.clone(), origin, template, response })
-    }
-
-    fn matches(&self, origin: Option<&Origin>, request: &Request) -> bool {
-        origin == Some(&self.origin)
-            && self
-                .method
-                .as_ref()
-                .is_none_or(|method| method.eq_ignore_ascii_case(&request.method))
-            && match_template(&self.template, request.path()).is_some()
-    }
-}
 
 /// Returns the future of the response, which hyper drops when the client closes. A server would
 /// process the call all the same, so a task of its own reads and reports it. An error closes the
@@ -175,8 +145,13 @@ async fn handle_call(
         return Ok(build_refusal(reason, endpoint, is_grpc).into());
     }
     if let Some(stub) = stub {
-        server.worker.report(ServerMessage::Stubbed { request, context }, body_permit).await;
-        return convert_response(stub.response.clone(), is_head, None).map(Answer::from);
+        let response = stub.build_response(&request);
+        let message = match &stub.telemetry_url {
+            Some(url) => ServerMessage::TelemetrySent(url.clone()),
+            None => ServerMessage::Stubbed { request, context },
+        };
+        server.worker.report(message, body_permit).await;
+        return convert_response(response, is_head, None).map(Answer::from);
     }
     let reply = server.worker.forward_call(request, context, body_permit, false).await;
     convert_reply(reply, connection, endpoint, context, is_head, is_grpc)
@@ -214,8 +189,9 @@ fn convert_reply(
     match reply {
         Reply::Refused(reason) => Ok(build_refusal(reason, endpoint, is_grpc).into()),
         Reply::Recorded { outcome: Outcome::Response(response), body_duration, .. } => {
+            let pause = response.get_body_pause().filter(|pause| pause.duration <= body_duration);
             let mut response = convert_response(response, is_head, None)?;
-            spread_body(&mut response, body_duration);
+            spread_body(&mut response, body_duration, pause);
             Ok(response.into())
         }
         Reply::Recorded { recording_id, outcome: Outcome::Partial(partial), .. } => {

@@ -1,4 +1,4 @@
-//! Detects a connection's protocol, and unwraps TLS and `CONNECT` tunnels until it reaches HTTP or Kafka.
+//! Detects a connection's protocol, and unwraps TLS and `CONNECT` tunnels until it reaches HTTP, Kafka or SMTP.
 
 use std::io;
 use std::sync::Arc;
@@ -13,13 +13,15 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use shadowtee_capture::Scheme;
 use shadowtee_config::Endpoint;
-use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio_rustls::server::TlsStream;
 
 use super::deferred_close::defer_close;
 use super::response::ResponseBody;
+use super::smtp::{GREETING, SessionEnd, SmtpSession};
 use super::{Server, calls};
-use crate::RefusalReason;
+use crate::{RefusalReason, SmtpServer};
 
 const TLS_HANDSHAKE_RECORD: u8 = 0x16;
 /// How long a client of an undeclared destination may stay silent. The client of a protocol in which
@@ -79,40 +81,78 @@ fn serve_stream(
 
 impl Connection {
     fn is_declared(&self) -> bool {
-        self.is_origin || self.is_proxy || self.server.find_kafka_sink(&self.dialed).is_some()
+        self.is_origin
+            || self.is_proxy
+            || self.server.find_kafka_sink(&self.dialed).is_some()
+            || self.server.destinations.find_smtp_server(&self.dialed).is_some()
     }
 
     async fn serve_protocol(
         self: &Arc<Self>,
         mut stream: BufReader<Box<dyn Stream>>,
     ) -> Result<(), RefusalReason> {
-        let timeout = if self.is_declared() { Duration::MAX } else { FIRST_BYTE_TIMEOUT };
-        match tokio::time::timeout(timeout, stream.fill_buf()).await {
-            Ok(Ok([TLS_HANDSHAKE_RECORD, ..])) => self.serve_tls(stream).await,
+        if let Some(smtp_server) = self.server.destinations.find_smtp_server(&self.dialed) {
+            return self.serve_smtp(stream, smtp_server).await;
+        }
+        let prefix = match self.is_declared() {
+            true => Ok(stream.fill_buf().await),
+            false => tokio::time::timeout(FIRST_BYTE_TIMEOUT, stream.fill_buf()).await,
+        };
+        match prefix {
+            Ok(Ok([TLS_HANDSHAKE_RECORD, ..])) => match self.accept_tls(stream, b"").await? {
+                Some(stream) => self.serve_plaintext(stream, Scheme::Https).await,
+                None => Ok(()),
+            },
             Ok(Ok([]) | Err(_)) | Err(_) => Ok(()),
             Ok(Ok(_)) => self.serve_plaintext(stream, Scheme::Http).await,
         }
     }
 
+    async fn serve_smtp(
+        &self,
+        mut stream: BufReader<Box<dyn Stream>>,
+        SmtpServer { name, has_implicit_tls, .. }: &SmtpServer,
+    ) -> Result<(), RefusalReason> {
+        let (worker, mut end) = (&self.server.worker, SessionEnd::TlsRequested);
+        if !has_implicit_tls {
+            _ = stream.write_all(GREETING).await;
+            end = SmtpSession::new(&mut stream, worker, name, false).serve().await;
+        }
+        let greeting = if *has_implicit_tls { GREETING } else { b"" };
+        if matches!(end, SessionEnd::TlsRequested)
+            && let Some(mut stream) = self.accept_tls(stream, greeting).await?
+        {
+            end = SmtpSession::new(&mut stream, worker, name, true).serve().await;
+        }
+        if let SessionEnd::Refused(reason) = end { Err(reason) } else { Ok(()) }
+    }
+
+    /// Completes a handshake and sends `greeting`. Returns the stream once the client has sent data.
+    ///
     /// Some clients reject a certificate with an alert. Others just disconnect, during the handshake
     /// or right after it. So does a client that cancels a call, which is why a disconnect counts only
     /// while no client has ever accepted the certificate of this origin.
-    async fn serve_tls(
-        self: &Arc<Self>,
-        stream: impl Stream + 'static,
-    ) -> Result<(), RefusalReason> {
+    async fn accept_tls<S: Stream>(
+        &self,
+        stream: S,
+        greeting: &[u8],
+    ) -> Result<Option<BufReader<TlsStream<S>>>, RefusalReason> {
         match self.server.tls_configs.accept(stream, &self.dialed.host).await {
             Ok(stream) => {
                 let mut stream = BufReader::with_capacity(PEEK_BYTES, stream);
+                if !greeting.is_empty() {
+                    _ = stream.write_all(greeting).await;
+                    _ = stream.flush().await;
+                }
                 let start_time = Instant::now();
                 if stream.fill_buf().await.is_ok_and(|prefix| !prefix.is_empty()) {
                     if self.is_declared() {
                         self.server.trusted_endpoints.lock().insert(self.dialed.clone());
                     }
-                    return self.serve_plaintext(stream, Scheme::Https).await;
+                    return Ok(Some(stream));
                 }
                 if start_time.elapsed() > VERIFICATION_WINDOW {
-                    return Ok(());
+                    return Ok(None);
                 }
             }
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
@@ -121,7 +161,7 @@ impl Connection {
             Err(_) => {}
         }
         let is_trusted = self.server.trusted_endpoints.lock().contains(&self.dialed);
-        if is_trusted { Ok(()) } else { Err(RefusalReason::TlsHandshakeFailed) }
+        if is_trusted { Ok(None) } else { Err(RefusalReason::TlsHandshakeFailed) }
     }
 
     async fn serve_plaintext(

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use shadowtee_config::Endpoint;
-use shadowtee_kafka::{Broker, MAX_FRAME_BYTES, Reply, RequestError};
+use shadowtee_kafka::{Broker, MAX_FRAME_BYTES, Reply, RequestError, Topics};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Mutex;
 
@@ -30,7 +30,8 @@ fn to_refusal_reason(error: RequestError) -> RefusalReason {
 impl KafkaSink {
     pub(super) fn new(cluster: KafkaCluster, worker: Arc<WorkerLink>) -> Self {
         let Endpoint { host, port } = &cluster.advertised_endpoint;
-        let broker = Mutex::new(Broker::new(host, *port, cluster.partition_count));
+        let topics = Topics::new(cluster.topics.clone(), cluster.partition_count.into());
+        let broker = Mutex::new(Broker::new(host, *port, topics));
         Self { cluster, broker, worker }
     }
 
@@ -41,6 +42,7 @@ impl KafkaSink {
         dialed: &Endpoint,
     ) -> Result<(), RefusalReason> {
         self.worker.report(ServerMessage::KafkaConnected, None).await;
+        let mut is_token_next = false;
         while let Ok(length) = stream.read_u32().await {
             let length = length as usize;
             let permit =
@@ -51,7 +53,11 @@ impl KafkaSink {
             if stream.read_exact(&mut frame).await.is_err() {
                 break;
             }
-            let reply = self.handle_frame(frame).await.map_err(to_refusal_reason)?;
+            let reply = match is_token_next {
+                true => Reply::accept_token(),
+                false => self.handle_frame(frame).await.map_err(to_refusal_reason)?,
+            };
+            is_token_next = reply.is_token_next;
             drop(permit);
             if let Some(error) = reply.refusal {
                 self.worker.report_refusal(dialed.to_string(), to_refusal_reason(error)).await;

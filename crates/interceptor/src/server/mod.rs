@@ -5,9 +5,12 @@ mod connection;
 mod deferred_close;
 mod dns;
 mod kafka;
+mod pacing;
 mod packet_log;
 mod request_body;
 mod response;
+mod smtp;
+mod stubs;
 mod tls;
 mod worker_link;
 
@@ -24,8 +27,9 @@ use shadowtee_config::{Endpoint, Stub};
 use tokio::net::unix::pipe;
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 
-use self::calls::CompiledStub;
+pub use self::calls::TIMEOUT_MARGIN;
 use self::kafka::KafkaSink;
+use self::stubs::CompiledStub;
 use self::tls::TlsConfigs;
 use self::worker_link::WorkerLink;
 use crate::{CertificateAuthority, Destinations, UndeclaredNames};
@@ -38,6 +42,7 @@ pub struct Settings {
     /// The declared hostnames, origins and proxies.
     pub destinations: Destinations,
     /// The fixed answers, already validated.
+    #[serde(with = "stubs::as_json")]
     pub stubs: Vec<Stub>,
     /// Signs the server's certificates.
     pub authority: CertificateAuthority,

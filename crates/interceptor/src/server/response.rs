@@ -3,12 +3,11 @@
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use futures::stream::{self, BoxStream, StreamExt};
-use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use futures::stream::{BoxStream, StreamExt};
+use http::header::CONTENT_LENGTH;
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use http_body::{Frame, SizeHint};
 use shadowtee_capture::{Headers, Response};
@@ -19,18 +18,13 @@ use crate::RefusalReason;
 /// Fields that describe production's connection, not the response.
 const CONNECTION_HEADERS: [&str; 5] =
     ["connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade"];
-const FRAME_INTERVAL: Duration = Duration::from_millis(20);
-/// If whole events would be further apart, the large ones are split.
-const MAX_EVENT_INTERVAL: Duration = Duration::from_millis(250);
-/// About one TCP segment. No client can rely on getting a larger event in one read.
-const EVENT_FRAGMENT_BYTES: usize = 1400;
 const GRPC_UNIMPLEMENTED: &[u8] = b"12";
 
 #[derive(Default)]
 pub(super) struct ResponseBody {
-    data: Bytes,
+    pub data: Bytes,
     /// If set, it yields the length of each frame of `data` when that is due.
-    frame_lengths: Option<BoxStream<'static, usize>>,
+    pub frame_lengths: Option<BoxStream<'static, usize>>,
     trailers: Option<HeaderMap>,
     /// If set, what follows `data` waits for it.
     pub pause: Option<BoxFuture<'static, ()>>,
@@ -109,44 +103,6 @@ pub(super) fn convert_response(
     Ok(converted)
 }
 
-/// Makes the body of `response` arrive in frames at equal intervals, and end after `duration`. Server-sent
-/// events stay whole, unless they are large and too few to fill `duration`.
-pub(super) fn spread_body(response: &mut http::Response<ResponseBody>, duration: Duration) {
-    let data = &response.body().data;
-    if duration.is_zero() || data.is_empty() {
-        return;
-    }
-    let content_type = response.headers().get(CONTENT_TYPE).map(HeaderValue::as_bytes);
-    let has_events = content_type.is_some_and(|value| value.starts_with(b"text/event-stream"));
-    let max_frame_count = duration.div_duration_f64(FRAME_INTERVAL).ceil() as usize;
-    let is_boundary = |&end: &usize| {
-        !has_events || data[..end].ends_with(b"\n\n") || data[..end].ends_with(b"\n\r\n")
-    };
-    let event_count = (1..data.len()).filter(is_boundary).count() + 1;
-    let splits_events = duration / event_count as u32 > MAX_EVENT_INTERVAL;
-    let mut previous_end = 0;
-    let boundaries = (1..data.len()).filter(move |&end| {
-        let is_selected =
-            is_boundary(&end) || splits_events && end - previous_end >= EVENT_FRAGMENT_BYTES;
-        if is_selected {
-            previous_end = end;
-        }
-        is_selected
-    });
-    // Each frame has the same number of events, so that small ones do not wait for a large one.
-    let step = (boundaries.clone().count() + 1).div_ceil(max_frame_count);
-    let ends = boundaries.skip(step - 1).step_by(step).chain([data.len()]);
-    let mut start = 0;
-    let lengths = Vec::from_iter(ends.map(|end| end - std::mem::replace(&mut start, end)));
-    let (started_at, interval) = (tokio::time::Instant::now(), duration / lengths.len() as u32);
-    let wait_for_frame = move |(length, number)| async move {
-        tokio::time::sleep_until(started_at + interval * number).await;
-        length
-    };
-    let frames = stream::iter(lengths.into_iter().zip(1_u32..)).then(wait_for_frame);
-    response.body_mut().frame_lengths = Some(frames.boxed());
-}
-
 fn convert_fields(fields: &Headers) -> HeaderMap {
     let convert_field = |(name, value): (&str, &[u8])| {
         Some((HeaderName::try_from(name).ok()?, HeaderValue::from_bytes(value).ok()?))
@@ -188,45 +144,6 @@ pub(super) fn build_refusal(
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[tokio::test]
-    async fn a_spread_body_takes_its_duration_and_keeps_events_whole() {
-        use http_body::Body;
-
-        let body = ":\n\ndata: 1234567\n\n";
-        for (content_type, expected) in
-            [("text/event-stream", &[3, 15][..]), ("text/plain", &[6, 6, 6])]
-        {
-            let headers = Headers::from_iter([("content-type", content_type)]);
-            let mut recorded =
-                Response { status: 200, headers, body: body.into(), ..Response::default() };
-            recorded.set_body_interval(&(Duration::ZERO..FRAME_INTERVAL));
-            let mut response = convert_response(recorded, false, None).unwrap();
-            assert_eq!(response.headers().len(), 1);
-            let (started_at, duration) = (std::time::Instant::now(), FRAME_INTERVAL * 5 / 2);
-            spread_body(&mut response, duration);
-            let frames =
-                stream::poll_fn(|context| Pin::new(response.body_mut()).poll_frame(context));
-            let frames: Vec<_> =
-                frames.map(|frame| frame.unwrap().into_data().unwrap()).collect().await;
-            assert!(started_at.elapsed() >= duration);
-            assert_eq!(Vec::from_iter(frames.iter().map(Bytes::len)), expected);
-            assert_eq!(frames.concat(), body.as_bytes());
-        }
-    }
-
-    #[tokio::test]
-    async fn a_large_event_is_split_if_it_would_follow_a_long_pause() {
-        let headers = Headers::from_iter([("content-type", "text/event-stream")]);
-        let body = format!("data: {}\n\n", "a".repeat(2992)).into();
-        let recorded = Response { status: 200, headers, body, ..Response::default() };
-        for (duration_ms, expected) in [(100, &[3000][..]), (300, &[1400, 1400, 200])] {
-            let mut response = convert_response(recorded.clone(), false, None).unwrap();
-            spread_body(&mut response, Duration::from_millis(duration_ms));
-            let lengths: Vec<_> = response.into_body().frame_lengths.unwrap().collect().await;
-            assert_eq!(lengths, expected);
-        }
-    }
 
     #[test]
     fn a_refusal_tells_stripe_sdks_not_to_retry() {

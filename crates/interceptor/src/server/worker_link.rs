@@ -91,7 +91,13 @@ impl WorkerLink {
             }
             None => drop(reply_sender),
         }
-        reply_receiver.await.unwrap_or(Reply::Refused(RefusalReason::NoRecording))
+        let reply = reply_receiver.await.unwrap_or(Reply::Refused(RefusalReason::NoRecording));
+        if let Reply::Recorded { head_delay, .. } = reply
+            && !head_delay.is_zero()
+        {
+            tokio::time::sleep(head_delay).await;
+        }
+        reply
     }
 
     /// Sends `message`, which needs no reply, and waits until it is in the worker's socket.

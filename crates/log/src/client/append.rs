@@ -7,11 +7,11 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shadowtee_capture::{DictionaryId, ShardId, Timestamp};
-use shadowtee_rpc::{CallError, LeaderClient, Message, Method, Status, WithPayloads};
+use shadowtee_rpc::{CallError, LeaderClient, Status, WithPayloads};
 use tokio::time::{Instant, sleep};
 
 use super::{LogClient, LogError};
-use crate::protocol::{self, AppendResponse};
+use crate::protocol::{self, AppendRequest, AppendResponse};
 use crate::{AppendHeader, AppendReply, ExitReport};
 
 /// A paused leader costs an append or a clock sample this long, which is about one election.
@@ -57,7 +57,7 @@ impl LogClient {
                     ..header.clone()
                 };
                 let reply = finish_attempt(self.send_append(&leader, shard, probe, None).await)?;
-                let is_ignored = reply.is_from_previous_log || !reply.splits.is_empty();
+                let is_ignored = reply.is_from_previous_log || reply.has_other_splits();
                 if reply.next_sequence > first_sequence || is_ignored {
                     return Ok(reply);
                 }
@@ -81,37 +81,22 @@ impl LogClient {
         records: Option<(Bytes, Duration)>,
     ) -> Result<AppendReply, CallError> {
         let (batch, attempt_timeout) = records.unzip();
-        let (last_split_time, payloads) = (header.last_split_time, Vec::from_iter(batch));
-        let request = WithPayloads { header: (shard, header, last_split_time), payloads };
-        let result = self.call_leader(leader, protocol::APPEND, &request, attempt_timeout).await;
-        if result.as_ref().is_err_and(CallError::is_unknown_method) {
-            let request =
-                WithPayloads { header: (shard, request.header.1), payloads: request.payloads };
-            return self.call_leader(leader, protocol::APPEND_1, &request, attempt_timeout).await;
+        let AppendHeader { last_split_time, origin_time, .. } = header;
+        let header = AppendRequest { shard, header, last_split_time, origin_time };
+        let request = WithPayloads { header, payloads: Vec::from_iter(batch) };
+        let earlier = self.get_topology();
+        let AppendResponse { reply, topology } = match attempt_timeout {
+            Some(timeout) => leader.call_once(protocol::APPEND, &request, timeout).await?,
+            None => leader.call(protocol::APPEND, &request, self.timeout).await?,
+        };
+        if let Some(topology) = topology {
+            let result = self.merge_shard_topology(shard, &earlier, &topology);
+            result.map_err(|error| Status::Rejected(error.to_string()))?;
         }
-        let AppendResponse { reply, moved_drop_count, topology } = result?;
-        let topology = topology.unwrap_or_default();
-        // A response without a topology denies no split.
-        let result = self.merge_shard_topology(shard, &topology, &topology);
-        result.map_err(|error| Status::Rejected(error.to_string()))?;
         if reply.is_from_previous_log {
             self.reset_topology();
         }
-        let splits = topology.table.iter_splits(shard).copied().collect();
-        Ok(AppendReply { splits, moved_drop_count, ..reply })
-    }
-
-    async fn call_leader<Request: Message, Response: Message>(
-        &self,
-        leader: &LeaderClient,
-        method: Method<Request, Response>,
-        request: &Request,
-        attempt_timeout: Option<Duration>,
-    ) -> Result<Response, CallError> {
-        match attempt_timeout {
-            Some(timeout) => leader.call_once(method, request, timeout).await,
-            None => leader.call(method, request, self.timeout).await,
-        }
+        Ok(reply)
     }
 
     /// Settles, on `shard`, a producer whose tee exited without an agent. It can be repeated.

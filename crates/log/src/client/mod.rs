@@ -1,13 +1,16 @@
 //! The client of all shards.
 
 mod append;
+mod attachments;
 mod clock;
 mod dictionary_uses;
+pub(crate) mod files;
 mod join;
 mod merge;
 mod read;
 mod runs;
 mod topology;
+mod verdict_scan;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,13 +25,15 @@ use shadowtee_config::Config;
 use shadowtee_replication::Member;
 use shadowtee_rpc::{CallError, LeaderClient, Message, Role, Transport};
 
+pub use self::attachments::{AttachmentPage, AttachmentReader};
 pub use self::clock::FallbackReference;
 use self::dictionary_uses::DictionaryUses;
 pub use self::join::VerdictJoin;
 pub use self::merge::MergedReader;
 pub use self::read::{Chunk, Lookup, Reader};
-pub use self::runs::VerdictPage;
+pub use self::runs::{Outcomes, VerdictPage};
 use self::topology::ShardClient;
+pub use self::verdict_scan::VerdictScan;
 use crate::protocol::{self, ShardMethod};
 use crate::server::list_nodes;
 use crate::topology::Topology;
@@ -159,21 +164,9 @@ impl LogClient {
     /// Returns the health and ledger terms of `shard`. The read is linearizable.
     pub async fn get_shard_status(&self, shard: ShardId) -> Result<ShardStatus, LogError> {
         let earlier = self.get_topology();
-        match self.call(shard, protocol::GET_STATUS, ()).await {
-            Err(LogError::Call { error, .. }) if error.is_unknown_method() => {
-                match self.call(shard, protocol::GET_STATUS_2, ()).await {
-                    Err(LogError::Call { error, .. }) if error.is_unknown_method() => {
-                        self.call(shard, protocol::GET_STATUS_1, ()).await
-                    }
-                    result => result.map(|(status, activity)| ShardStatus { activity, ..status }),
-                }
-            }
-            result => {
-                let (status, activity, topology, tier) = result?;
-                self.merge_shard_topology(shard, &earlier, &topology)?;
-                Ok(ShardStatus { activity, tier, ..status })
-            }
-        }
+        let (status, topology) = self.call(shard, protocol::GET_STATUS, ()).await?;
+        self.merge_shard_topology(shard, &earlier, &topology)?;
+        Ok(status)
     }
 
     /// Returns the status of every shard, in order.

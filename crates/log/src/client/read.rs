@@ -197,8 +197,25 @@ impl LogClient {
         through: Timestamp,
         max_count: u32,
     ) -> Result<Vec<Record>, LogError> {
+        self.get_context_free_calls_except(shard, through, max_count, &[]).await
+    }
+
+    /// Like [`Self::get_context_free_calls`], without the routes whose calls have one of `skipped_slots`.
+    pub async fn get_context_free_calls_except(
+        &self,
+        shard: ShardId,
+        through: Timestamp,
+        max_count: u32,
+        skipped_slots: &[Slot],
+    ) -> Result<Vec<Record>, LogError> {
+        let slots = (0..shadowtee_capture::SLOT_COUNT).map(|index| Slot::from_hash(index.into()));
+        let route_keys =
+            slots.filter(|slot| !skipped_slots.contains(slot)).map(LookupKey::ContextFreeRoute);
         let request = LookupRequest {
-            keys: vec![LookupKey::ContextFree],
+            keys: match skipped_slots {
+                [] => vec![LookupKey::ContextFree],
+                _ => route_keys.collect(),
+            },
             range: TimeRange { through, ..TimeRange::ALL },
             newest_count: Some(max_count),
         };

@@ -1,7 +1,7 @@
 //! Runs: their life cycle, commits and results.
 
 use shadowtee_capture::{
-    Epoch, Fingerprint, FormatError, RecordHeader, RunId, ShardId, SlotTable, Timestamp,
+    CaptureId, Epoch, Fingerprint, FormatError, RecordHeader, RunId, ShardId, SlotTable, Timestamp,
 };
 use shadowtee_verdict::{RunSummary, Verdict};
 
@@ -23,6 +23,17 @@ pub struct VerdictPage {
     pub next_page: Option<VerdictPageToken>,
 }
 
+/// What a run has committed for some captures.
+#[derive(Clone, Debug, Default)]
+pub struct Outcomes {
+    /// A capture that was dropped has none.
+    pub verdicts: Vec<Verdict>,
+    /// As in [`Commit`].
+    pub attachments: Vec<(CaptureId, Vec<u8>)>,
+    /// Whether the cursors have passed all of the captures.
+    pub is_complete: bool,
+}
+
 impl LogClient {
     /// Makes every shard refuse captures with another fingerprint. A shard ignores the call if it
     /// has `version` or a higher one already.
@@ -33,6 +44,12 @@ impl LogClient {
     ) -> Result<(), LogError> {
         let active = ActiveFingerprint { version, fingerprint };
         self.manage_every_shard(|_| Management::ActivateFingerprint(active)).await
+    }
+
+    /// Sets [`ShardStatus::disabled_version`](crate::ShardStatus::disabled_version).
+    pub async fn record_kill_switch(&self, disabled_version: Option<u64>) -> Result<(), LogError> {
+        self.call(ShardId(0), protocol::MANAGE, Management::RecordKillSwitch(disabled_version))
+            .await
     }
 
     /// Opens a run over the timestamps after `start`, through `end`. Each period of each shard is
@@ -143,7 +160,7 @@ impl LogClient {
             epoch: commit.epoch,
             range: TimeRange { after: commit.previous_cursor, through: commit.cursor },
             verdict_count: commit.verdicts.len() as u64,
-            verdicts: encode_verdicts(&commit.verdicts)?.into(),
+            verdicts: encode_outcomes(commit)?.into(),
             summary: commit.summary.clone(),
             drops: commit.drops.clone(),
         };
@@ -216,7 +233,7 @@ impl LogClient {
         let response = self.call(ShardId(shard_index), protocol::READ_VERDICTS, request).await?;
         let mut verdicts = Vec::new();
         for frame in &response.payloads {
-            verdicts.extend(decode_verdicts(frame)?);
+            verdicts.extend(decode_outcomes(frame)?.verdicts);
         }
         let next_page = match response.header {
             Some(entry_index) => Some(VerdictPageToken { shard_index, entry_index }),
@@ -230,9 +247,18 @@ impl LogClient {
     pub async fn find_verdicts(
         &self,
         run: RunId,
-        mut captures: &[RecordHeader],
+        captures: &[RecordHeader],
     ) -> Result<Vec<Verdict>, LogError> {
-        let mut verdicts = Vec::new();
+        Ok(self.find_outcomes(run, captures).await?.verdicts)
+    }
+
+    /// Like [`Self::find_verdicts`], with the attachments.
+    pub async fn find_outcomes(
+        &self,
+        run: RunId,
+        mut captures: &[RecordHeader],
+    ) -> Result<Outcomes, LogError> {
+        let mut outcomes = Outcomes::default();
         while let Some(&RecordHeader { slot, timestamp, .. }) = captures.first() {
             let table = self.get_slot_table();
             let shard = table.get_shard(slot, timestamp);
@@ -249,20 +275,30 @@ impl LogClient {
             (covered, captures) =
                 captures.split_at(captures.partition_point(|header| header.timestamp <= through));
             for frame in &response.payloads {
-                let is_covered = |verdict: &Verdict| {
-                    covered.iter().any(|header| header.id == verdict.capture_id)
-                };
-                verdicts.extend(decode_verdicts(frame)?.into_iter().filter(is_covered));
+                let is_covered = |id| covered.iter().any(|header| header.id == id);
+                let Outcomes { verdicts, attachments, .. } = decode_outcomes(frame)?;
+                outcomes
+                    .verdicts
+                    .extend(verdicts.into_iter().filter(|it| is_covered(it.capture_id)));
+                outcomes.attachments.extend(attachments.into_iter().filter(|it| is_covered(it.0)));
             }
         }
-        Ok(verdicts)
+        Ok(Outcomes { is_complete: captures.is_empty(), ..outcomes })
     }
 }
 
-fn encode_verdicts(verdicts: &[Verdict]) -> Result<Vec<u8>, FormatError> {
-    Ok(zstd::bulk::compress(&postcard::to_stdvec(verdicts)?, VERDICT_COMPRESSION_LEVEL)?)
+/// The attachments follow the verdicts in their frame, unless there are none.
+fn encode_outcomes(commit: &Commit) -> Result<Vec<u8>, FormatError> {
+    let mut bytes = postcard::to_stdvec(&commit.verdicts)?;
+    if !commit.attachments.is_empty() {
+        bytes = postcard::to_extend(&commit.attachments, bytes)?;
+    }
+    Ok(zstd::bulk::compress(&bytes, VERDICT_COMPRESSION_LEVEL)?)
 }
 
-fn decode_verdicts(frame: &[u8]) -> Result<Vec<Verdict>, FormatError> {
-    Ok(postcard::from_bytes(&zstd::decode_all(frame)?)?)
+pub(super) fn decode_outcomes(frame: &[u8]) -> Result<Outcomes, FormatError> {
+    let bytes = zstd::decode_all(frame)?;
+    let (verdicts, rest) = postcard::take_from_bytes(&bytes)?;
+    let attachments = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
+    Ok(Outcomes { verdicts, attachments, is_complete: true })
 }

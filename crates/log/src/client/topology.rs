@@ -72,10 +72,7 @@ impl LogClient {
     /// Returns the splits of `shard`. The read is linearizable.
     pub async fn fetch_splits(&self, shard: ShardId) -> Result<Vec<Split>, LogError> {
         let earlier = self.get_topology();
-        let topology = match self.call(shard, protocol::GET_TOPOLOGY, ()).await {
-            Err(LogError::Call { error, .. }) if error.is_unknown_method() => Topology::default(),
-            result => result?,
-        };
+        let topology = self.call(shard, protocol::GET_TOPOLOGY, ()).await?;
         self.merge_shard_topology(shard, &earlier, &topology)?;
         Ok(topology.table.iter_splits(shard).copied().collect())
     }
@@ -91,13 +88,8 @@ impl LogClient {
         }
     }
 
-    /// Adds the splits of each of `nodes` that answers.
-    pub(crate) async fn poll_topologies(&self, nodes: &[Client]) {
-        join_all(nodes.iter().map(|node| self.poll_node(node))).await;
-    }
-
     async fn poll_node(&self, node: &Client) -> Result<(), CallError> {
-        let topology = node.call(protocol::GET_KNOWN_TOPOLOGY, &(), POLL_TIMEOUT).await?;
+        let (_, topology) = node.call(protocol::GET_KNOWN_TOPOLOGY, &(), POLL_TIMEOUT).await?;
         _ = self.merge_topology(&topology);
         Ok(())
     }
@@ -185,7 +177,7 @@ impl LogClient {
         Ok(())
     }
 
-    /// Revokes the splits of a log that was removed or restored.
+    /// Revokes the splits of a log that was removed.
     pub(super) fn reset_topology(&self) {
         let mut revoked_splits = self.shared.revoked_splits.lock();
         let mut topology = self.shared.topology.write();

@@ -107,14 +107,16 @@ impl Index {
     ) -> Result<Vec<Row>, SpanError> {
         let tail_rows = self.get_tail_rows(range).iter().rev();
         let matches = tail_rows.filter(|(_, hash)| keys.is_none_or(|keys| keys.contains(*hash)));
-        let mut rows: Vec<_> = matches.map(|&(row, _)| row).take(max_count).collect();
+        let has_route = |row: &Row| keys.is_none_or(|keys| keys.admits_route(row.slot()));
+        let mut rows: Vec<_> =
+            matches.map(|&(row, _)| row).filter(has_route).take(max_count).collect();
         for span in self.get_spans(range).rev() {
             if rows.len() == max_count {
                 break;
             }
             let found = keys.map_or_else(|| span.read_rows(range), |keys| span.find(keys, range));
             let found = found.map_err(blame(span))?;
-            rows.extend(found.into_iter().rev().take(max_count - rows.len()));
+            rows.extend(found.into_iter().rev().filter(has_route).take(max_count - rows.len()));
         }
         Ok(rows)
     }

@@ -108,7 +108,7 @@ impl LookupKey {
     pub(crate) fn get_slot(self) -> Option<Slot> {
         match self {
             Self::Session(slot, _) | Self::Parent(slot, _) => Some(slot),
-            Self::ContextFree => None,
+            Self::ContextFree | Self::ContextFreeRoute(_) => None,
         }
     }
 
@@ -117,7 +117,7 @@ impl LookupKey {
         match key {
             Some(Self::Session(_, session)) => xxh3_64_with_seed(&session.0, 0) as u32,
             Some(Self::Parent(_, parent)) => xxh3_64_with_seed(&parent.0, 1) as u32,
-            Some(Self::ContextFree) => 1,
+            Some(Self::ContextFree | Self::ContextFreeRoute(_)) => 1,
             None => 0,
         }
     }
@@ -127,6 +127,8 @@ impl LookupKey {
 pub(crate) struct KeySet {
     sorted_hashes: Vec<u32>,
     filter: Box<[u64; 1024]>,
+    /// The slots of the keys for context-free routes, which all have one hash.
+    sorted_route_slots: Vec<u16>,
 }
 
 impl KeySet {
@@ -139,7 +141,19 @@ impl KeySet {
         for &hash in &sorted_hashes {
             filter[usize::from(hash as u16 / 64)] |= 1 << (hash % 64);
         }
-        Self { sorted_hashes, filter }
+        let route_slots = keys.iter().filter_map(|key| match key {
+            LookupKey::ContextFreeRoute(slot) => Some(slot.index()),
+            _ => None,
+        });
+        let mut sorted_route_slots = Vec::from_iter(route_slots);
+        sorted_route_slots.sort_unstable();
+        Self { sorted_hashes, filter, sorted_route_slots }
+    }
+
+    /// Whether a key names the context-free route with `slot`, or none names any route.
+    pub fn admits_route(&self, slot: Slot) -> bool {
+        let slots = &self.sorted_route_slots;
+        slots.is_empty() || slots.binary_search(&slot.index()).is_ok()
     }
 
     pub fn contains(&self, hash: u32) -> bool {

@@ -89,13 +89,8 @@ impl Shard {
                         .await
                 }
             };
-            match is_valid {
-                Ok(false) => lost_ids.push(id),
-                Err(error) if error.is_transient() => {
-                    return Err(Status::Unavailable(error.to_string()));
-                }
-                // A leader of release version 1 or 2 does not answer log nodes.
-                Ok(true) | Err(_) => {}
+            if !is_valid.map_err(|error| Status::Unavailable(error.to_string()))? {
+                lost_ids.push(id);
             }
         }
         Ok(lost_ids)

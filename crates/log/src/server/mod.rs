@@ -2,6 +2,8 @@
 
 mod dictionary;
 mod dictionary_copies;
+mod file_upkeep;
+mod files;
 mod indexer;
 mod leader;
 mod losses;
@@ -16,6 +18,7 @@ mod retirement;
 mod shard;
 mod shard_set;
 mod split;
+mod split_search;
 mod tier_counts;
 mod tiering;
 mod verdicts;
@@ -33,8 +36,7 @@ use shadowtee_capture::ShardId;
 use shadowtee_config::{Config, LogNodeConfig, StorageConfig};
 use shadowtee_replication::{GroupOptions, Member, Node, StartError};
 use shadowtee_rpc::{
-    BindError, CredentialsError, Message, PeerVersions, Role, Router, Server, Status, Transport,
-    WithPayloads,
+    BindError, CredentialsError, Message, Role, Router, Server, Status, Transport, WithPayloads,
 };
 use tokio::task::JoinSet;
 
@@ -43,7 +45,8 @@ use self::objects::NodeContext;
 use self::readiness::ShardDiscovery;
 use self::shard::Shard;
 use self::shard_set::{ShardSet, ShardStarter, load_topology};
-use crate::protocol::{self, AppendResponse, ShardMethod};
+use self::split_search::SplitSearch;
+use crate::protocol::{self, AppendRequest, AppendResponse, ShardMethod};
 use crate::tier::{SpanStore, TierError, TierReader};
 use crate::{AppendHeader, LogClient};
 
@@ -61,6 +64,11 @@ const MIN_SEGMENT_DURATION: std::time::Duration = std::time::Duration::from_secs
 /// Returns the longest period that a span or a segment covers.
 fn get_retention_step(storage: &StorageConfig) -> std::time::Duration {
     MAX_RETENTION_STEP.min(storage.retention_age / RETENTION_STEP_COUNT)
+}
+
+/// Returns how long a Raft group writes to one segment, which is the unit in which it deletes entries.
+pub fn get_segment_duration(storage: &StorageConfig) -> std::time::Duration {
+    get_retention_step(storage).max(MIN_SEGMENT_DURATION)
 }
 
 /// A log node cannot start.
@@ -149,7 +157,6 @@ impl LogServer {
         let peers = config.log_nodes.iter().filter(|(peer_name, _)| *peer_name != name);
         let peers: Vec<_> =
             peers.map(|(_, peer)| transport.get_client(Role::Log, &peer.address)).collect();
-        let peer_versions = PeerVersions::new(peers.clone());
         let (client, shards) = (LogClient::new(&transport, config), ShardSet::default());
         _ = client.merge_topology(&load_topology(&directory));
         let object_store = config.storage.object_store.as_ref().map(SpanStore::connect);
@@ -162,17 +169,16 @@ impl LogServer {
             object_store: object_store.transpose()?,
             section_cache: TierReader::create_cache(),
             build_lock: Arc::default(),
-            has_polled_peers: Arc::default(),
+            missing_block_count: Arc::default(),
+            split_search: Arc::new(SplitSearch::new(&directory)),
+            should_trust_disk,
         };
-        let (polling_client, has_polled_peers) = (client.clone(), context.has_polled_peers.clone());
         let mut starter = ShardStarter {
             config: config.clone(),
             directory,
-            context,
-            should_trust_disk,
+            context: context.clone(),
             node: node.clone(),
             clock: clock.clone(),
-            peer_versions: peer_versions.clone(),
             log: client.clone(),
             shards: shards.clone(),
             tasks: JoinSet::new(),
@@ -180,25 +186,25 @@ impl LogServer {
         starter.start_shards().await?;
 
         let mut tasks = JoinSet::new();
-        let polled_peers = peers.clone();
-        tasks.spawn(async move {
-            polling_client.poll_topologies(&polled_peers).await;
-            has_polled_peers.store(true, std::sync::atomic::Ordering::Release);
-        });
+        let is_disk_current = shards.is_disk_current();
+        if !is_disk_current && let Err(error) = context.split_search.require_answers() {
+            tracing::warn!(%error, "cannot record that the node's splits are unconfirmed");
+        }
+        tasks.spawn(context.clone().search_splits(is_disk_current));
         tasks.spawn(starter.follow_topology());
         tasks.spawn(shadowtee_allocator::run_trimming());
         tasks.spawn(shards.get_first_shard().run_dictionary_training());
-        tasks.spawn(peer_versions.poll_peers());
         tasks.spawn(shards.get_first_shard().run_retirement(client.clone()));
         tasks.spawn(clock.clone().synchronize(shards.clone(), client.clone(), peers));
 
         let discovery = ShardDiscovery::new(&client, shards.clone());
         tasks.spawn(discovery.clone().verify_splits());
 
-        let mut router = build_router(&shards, &clock, client);
+        let mut router = build_router(&shards, &clock, context);
         router
             .add(protocol::CHECK_SHARDS, move |(), _| std::future::ready(discovery.list_groups()));
         node.add_methods(&mut router);
+        files::FileReplica::start(shards.get_first_shard(), &mut router, &mut tasks)?;
         Ok(Self { node, server: listener.serve(router), tasks })
     }
 
@@ -272,32 +278,25 @@ pub fn build_group_options(config: &Config, shard: ShardId) -> GroupOptions {
         other_nodes,
         preferred_leader: leader,
         segment_bytes,
-        segment_duration: get_retention_step(&config.storage).max(MIN_SEGMENT_DURATION),
-        get_format_version: |bytes| bytes.first().map_or(1, |version| (*version).into()),
+        segment_duration: get_segment_duration(&config.storage),
         commit_interval: COMMIT_INTERVAL,
         cache_duration: CACHE_DURATION,
         ..defaults
     }
 }
 
-fn build_router(shards: &ShardSet, clock: &Arc<NodeClock>, log: LogClient) -> Router {
+fn build_router(shards: &ShardSet, clock: &Arc<NodeClock>, context: NodeContext) -> Router {
     let mut routes = ShardRoutes { router: Router::new(), shards: shards.clone() };
     routes.add(protocol::READ, Shard::read);
     routes.add(protocol::LOOK_UP, Shard::look_up);
     routes.add(protocol::READ_VERDICTS, Shard::read_verdicts);
+    routes.add(protocol::FIND_COMMIT, Shard::find_commit_index);
     routes.add(protocol::FIND_VERDICTS, Shard::find_verdicts);
-    routes.add(protocol::GET_STATUS_1, Shard::get_status);
-    routes.add(protocol::GET_STATUS_2, |shard, ()| async move {
-        let mut status = shard.get_status(()).await?;
-        let activity = std::mem::take(&mut status.activity);
-        Ok((status, activity))
-    });
+    routes.add(protocol::FOLLOW_COMMITS, Shard::follow_commits);
     routes.add(protocol::GET_STATUS, |shard, ()| async move {
-        let mut status = shard.clone().get_status(()).await?;
+        let status = shard.clone().get_status(()).await?;
         shard.check_lost_splits()?;
-        let activity = std::mem::take(&mut status.activity);
-        let tier = std::mem::take(&mut status.tier);
-        Ok((status, activity, shard.read_topology(), tier))
+        Ok((status, shard.read_topology()))
     });
     routes.add(protocol::GET_SUMMARY, Shard::get_summary);
     routes.add(protocol::GET_DROPS, |shard, (run, range)| async move {
@@ -339,7 +338,8 @@ fn build_router(shards: &ShardSet, clock: &Arc<NodeClock>, log: LogClient) -> Ro
         async move { shard?.activate(snapshot).await }
     });
     router.add(protocol::GET_KNOWN_TOPOLOGY, move |(), _| {
-        std::future::ready(Ok(log.get_topology().as_ref().clone()))
+        let is_confirmed = context.split_search.check_finished().is_ok();
+        std::future::ready(Ok((is_confirmed, context.log.get_topology().as_ref().clone())))
     });
     let (reference, clock) = (shards.get_first_shard(), clock.clone());
     let offer_clock = clock.clone();
@@ -355,28 +355,21 @@ fn build_router(shards: &ShardSet, clock: &Arc<NodeClock>, log: LogClient) -> Ro
     router.add(protocol::GET_REFERENCE_TIME, move |(), _| {
         std::future::ready(reference.check_leader().and_then(|()| reference.clock.take_sample()))
     });
-    add_append_methods(&mut router, shards);
+    add_append_method(&mut router, shards);
     router
 }
 
-fn add_append_methods(router: &mut Router, shards: ShardSet) {
-    let outdated_shards = shards.clone();
-    router.add(protocol::APPEND_1, move |request, _| {
-        let WithPayloads { header: (id, header), mut payloads } = request;
-        let (shard, batch) =
-            (outdated_shards.find_active_shard(id), payloads.pop().unwrap_or_default());
-        async move { shard?.append_for_outdated_agent(header, batch).await }
-    });
+fn add_append_method(router: &mut Router, shards: ShardSet) {
     router.add(protocol::APPEND, move |request, _| {
-        let WithPayloads { header: (id, header, last_split_time), mut payloads } = request;
-        let (shard, header) =
-            (shards.find_active_shard(id), AppendHeader { last_split_time, ..header });
+        let WithPayloads { header: request, mut payloads } = request;
+        let AppendRequest { shard, header, last_split_time, origin_time } = request;
+        let header = AppendHeader { last_split_time, origin_time, ..header };
+        let shard = shards.find_active_shard(shard);
         async move {
             let shard = shard?;
             let reply = shard.append(header, payloads.pop().unwrap_or_default()).await?;
-            let get_topology = || shard.group.read_state(|state| state.splits.topology.clone());
-            let topology = (!reply.splits.is_empty()).then(get_topology);
-            Ok(AppendResponse { moved_drop_count: reply.moved_drop_count, topology, reply })
+            let topology = reply.has_other_splits().then(|| shard.read_topology());
+            Ok(AppendResponse { reply, topology })
         }
     });
 }

@@ -44,8 +44,10 @@ pub(super) struct NodeContext {
     pub section_cache: SectionCache,
     /// Held while an object is built, so that recompression takes one core at most.
     pub build_lock: Arc<tokio::sync::Mutex<()>>,
-    /// Whether `log` has the splits of every peer that answered when this node started.
-    pub has_polled_peers: Arc<std::sync::atomic::AtomicBool>,
+    /// See [`Shard::count_missing_file_blocks`].
+    pub missing_block_count: Arc<std::sync::atomic::AtomicU64>,
+    pub split_search: Arc<super::split_search::SplitSearch>,
+    pub should_trust_disk: bool,
 }
 
 pub(super) struct ShardObjects {
@@ -295,7 +297,8 @@ impl ExternalStorage for Shard {
         let mut objects = self.objects.list_missing_objects();
         // Waiting for a lost object would block every restart and member change until it expires.
         objects.retain(|object| !self.objects.lost_ids.lock().contains(&object.id()));
-        objects.iter().map(count_entries).sum::<u64>() + self.count_index_backlog()
+        let entry_count = objects.iter().map(count_entries).sum::<u64>();
+        entry_count + self.count_index_backlog() + self.count_missing_file_blocks()
     }
 
     fn get_stored_bytes(&self) -> u64 {

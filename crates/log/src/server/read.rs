@@ -55,11 +55,16 @@ impl Shard {
         self.wait_until_closed(range.through).await?;
         let selection = Selection::Keys(KeySet::new(&keys));
         let keys: HashSet<_> = keys.into_iter().collect();
-        let is_match =
-            |item: &BatchItem| LookupKey::from_item(item).is_some_and(|key| keys.contains(&key));
+        let is_match = |item: &BatchItem| match (LookupKey::from_item(item), item) {
+            (Some(key), _) if keys.contains(&key) => true,
+            (Some(LookupKey::ContextFree), BatchItem::Record(header, _)) => {
+                keys.contains(&LookupKey::ContextFreeRoute(header.slot))
+            }
+            _ => false,
+        };
         let newest = newest_count.map(|count| Newest {
             count: count as usize,
-            is_context_free: keys.iter().all(|key| *key == LookupKey::ContextFree),
+            is_context_free: keys.iter().all(|key| key.get_slot().is_none()),
         });
         let page = self.read_page(selection, range, newest, is_match).await?;
         let mut slots = keys.iter().filter_map(|key| key.get_slot());
@@ -256,8 +261,12 @@ impl Shard {
         });
         status.tier.problems.extend(self.losses.lock().describe_problem(first_index));
         let problems = self.tier_problems.lock();
-        let problems =
-            [problems.upload.clone(), problems.deletion.clone(), self.objects.get_read_problem()];
+        let problems = [
+            problems.upload.clone(),
+            problems.deletion.clone(),
+            problems.files.clone(),
+            self.objects.get_read_problem(),
+        ];
         status.tier.problems.extend(problems.into_iter().flatten());
         Ok(status)
     }

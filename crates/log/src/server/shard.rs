@@ -9,7 +9,7 @@ use shadowtee_config::{Config, StorageConfig};
 use shadowtee_replication::{
     Group, Leadership, ProposeError, RestoreError, SpaceAllocation, StateMachine,
 };
-use shadowtee_rpc::{PeerVersions, Status};
+use shadowtee_rpc::Status;
 use shadowtee_verdict::RunSummary;
 use tokio::sync::{Notify, RwLock, watch};
 
@@ -18,7 +18,6 @@ use super::losses::Losses;
 use super::node_clock::NodeClock;
 use super::objects::ShardObjects;
 use super::read_cache::ReadCache;
-use super::split::SplitObstacles;
 use super::tiering::TierProblems;
 use crate::batch::decode_batch;
 use crate::command::Command;
@@ -35,7 +34,6 @@ pub(super) struct Shard {
     pub group: Group<ShardState>,
     pub leadership: watch::Receiver<Leadership>,
     pub clock: Arc<NodeClock>,
-    pub peer_versions: PeerVersions,
     pub index: Arc<RwLock<Index>>,
     pub index_progress: watch::Sender<IndexProgress>,
     /// Makes the indexer run before its next interval.
@@ -50,7 +48,8 @@ pub(super) struct Shard {
     pub read_cache: ReadCache,
     /// Locked before the state.
     pub expected_producers: parking_lot::Mutex<ExpectedProducers>,
-    pub split_obstacles: SplitObstacles,
+    /// Why this leader's last step of a split failed.
+    pub split_error: parking_lot::Mutex<Option<String>>,
     /// A lost split that this replica has failed to repeat.
     pub abandoned_split: parking_lot::Mutex<Option<Split>>,
     pub objects: Arc<ShardObjects>,
@@ -62,7 +61,7 @@ impl StateMachine for ShardState {
     type Reply = Applied;
 
     fn apply(&mut self, index: u64, entry: Bytes) -> Applied {
-        // Only a leader encodes entries, so this fails only if the leader runs a newer release.
+        // Only a leader encodes entries, so this fails only after a downgrade.
         // Skipping the entry would make this replica diverge.
         let (command, batch) = Command::decode(&entry)
             .unwrap_or_else(|error| panic!("entry {index} of shard {}: {error}", self.shard));
@@ -98,7 +97,6 @@ impl Shard {
         group: Group<ShardState>,
         index: Index,
         clock: Arc<NodeClock>,
-        peer_versions: PeerVersions,
         objects: Arc<ShardObjects>,
     ) -> Self {
         Self {
@@ -110,7 +108,6 @@ impl Shard {
             append_allocations: Default::default(),
             group,
             clock,
-            peer_versions,
             index: Arc::new(RwLock::new(index)),
             index_progress: watch::Sender::default(),
             index_demand: Notify::new(),
@@ -118,7 +115,7 @@ impl Shard {
             losses: Default::default(),
             read_cache: ReadCache::default(),
             expected_producers: Default::default(),
-            split_obstacles: SplitObstacles::default(),
+            split_error: Default::default(),
             abandoned_split: Default::default(),
             tier: TierReader::new(objects.clone(), objects.node.section_cache.clone()),
             objects,
@@ -141,18 +138,9 @@ impl Shard {
         Err(ProposeError::NotLeader { leader: leadership.leader.clone() }.into())
     }
 
-    /// Refuses a command that a replica of an earlier release could not apply.
-    fn encode_command(&self, command: &Command) -> Result<Bytes, Status> {
-        if let version @ 2.. = command.get_version() {
-            self.check_leader()?;
-            self.peer_versions.check_version(version.into())?;
-        }
-        Ok(command.encode(&[]))
-    }
-
     /// Proposes a small command that should succeed on a full disk too, and has no reply.
     pub async fn propose(&self, command: Command) -> Result<(), Status> {
-        let entry = self.encode_command(&command)?;
+        let entry = command.encode(&[]);
         let applied = match command {
             Command::Purge(_) | Command::Tier(_) => self.group.propose_purge(entry).await,
             _ => self.group.propose_from_reserve(entry).await,
@@ -198,6 +186,11 @@ impl Shard {
             state.active_fingerprint.is_none() && state.is_successor_of(header.known_timeline)
         }) {
             return Err(Status::Unavailable(NO_POLICY_REASON.into()));
+        }
+        let origin = self.group.read_state(|state| state.slot_table().get_origin(self.id).copied());
+        if header.origin_time.is_some_and(|time| origin.is_none_or(|split| split.after != time)) {
+            // The parent tells the agent.
+            return Err(Status::Unavailable("the append is for a split that was undone".into()));
         }
         // A retired producer has no record left, and can only repeat its final report.
         let is_final = header.report.as_ref().is_some_and(|report| report.is_final);
@@ -251,7 +244,7 @@ impl Shard {
     }
 
     pub async fn commit(self: Arc<Self>, commit: EncodedCommit) -> Result<CommitOutcome, Status> {
-        match self.group.propose(self.encode_command(&Command::Commit(Box::new(commit)))?).await? {
+        match self.group.propose(Command::Commit(Box::new(commit)).encode(&[])).await? {
             Applied::Commit(outcome) => Ok(outcome),
             other => Err(reject(other)),
         }

@@ -12,7 +12,7 @@ use parking_lot::RwLock;
 use shadowtee_capture::ShardId;
 use shadowtee_config::Config;
 use shadowtee_replication::{GroupOptions, Member, Node};
-use shadowtee_rpc::{PeerVersions, Status};
+use shadowtee_rpc::Status;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -37,6 +37,13 @@ pub(super) struct ShardSet(Arc<RwLock<BTreeMap<ShardId, Arc<Shard>>>>);
 impl ShardSet {
     pub fn list_shards(&self) -> Vec<Arc<Shard>> {
         self.0.read().values().cloned().collect()
+    }
+
+    /// Whether the node has entries, and restart markers vouch for all of them.
+    pub fn is_disk_current(&self) -> bool {
+        let mut shards = self.list_shards();
+        shards.retain(|shard| shard.group.get_status().log_end_index > 0);
+        !shards.is_empty() && shards.iter().all(|shard| shard.group.is_disk_current())
     }
 
     pub fn get_first_shard(&self) -> Arc<Shard> {
@@ -69,10 +76,8 @@ pub(super) struct ShardStarter {
     pub config: Config,
     pub directory: PathBuf,
     pub context: NodeContext,
-    pub should_trust_disk: bool,
     pub node: Node,
     pub clock: Arc<NodeClock>,
-    pub peer_versions: PeerVersions,
     /// Holds the node's topology.
     pub log: LogClient,
     pub shards: ShardSet,
@@ -101,9 +106,8 @@ impl ShardStarter {
         let group = self.node.start_group(options, ShardState::new(id)).await?;
         let objects =
             Arc::new(ShardObjects::new(id, group.clone(), self.context.clone(), directory, copies));
-        let (clock, peer_versions) = (self.clock.clone(), self.peer_versions.clone());
         let shard =
-            Arc::new(Shard::new(id, &self.config, group, index, clock, peer_versions, objects));
+            Arc::new(Shard::new(id, &self.config, group, index, self.clock.clone(), objects));
         shard.group.set_external_storage(Arc::downgrade(&shard) as _);
         self.tasks.spawn(shard.clone().run_indexer());
         self.tasks.spawn(shard.clone().run_ticks());
@@ -124,7 +128,7 @@ impl ShardStarter {
     /// It has no data until its split is committed, so no other node needs to confirm that it is new.
     fn build_options(&self, id: ShardId, topology: &Topology) -> GroupOptions {
         let mut options = build_group_options(&self.config, id);
-        options.should_trust_disk = self.should_trust_disk;
+        options.should_trust_disk = self.context.should_trust_disk;
         if let Some(members) = topology.members.get(&id) {
             let mut nodes = [options.initial_members, options.other_nodes].concat();
             let take_configured = |member: &Member| {

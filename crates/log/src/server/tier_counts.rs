@@ -115,10 +115,9 @@ impl Shard {
                 }
             }
         });
-        status
-            .tier
-            .problems
-            .extend(join_all(counts.collect::<Vec<_>>()).await.into_iter().flatten());
+        let problems = join_all(counts.collect::<Vec<_>>()).await;
+        status.tier.has_estimated_counts = problems.iter().any(Option::is_some);
+        status.tier.problems.extend(problems.into_iter().flatten());
     }
 
     async fn count_run(

@@ -29,6 +29,7 @@ const MAX_OBJECT_COUNT: usize = 250_000;
 pub(super) struct TierProblems {
     pub upload: Option<String>,
     pub deletion: Option<String>,
+    pub files: Option<String>,
 }
 
 impl Shard {
@@ -60,9 +61,9 @@ impl Shard {
         let (now, log_start) =
             (self.get_expiry_time(), self.group.read_state(|state| state.get_log_start()));
         let extent = self.index.read().await.find_span_after(log_start);
-        let is_allowed = self.check_leader().and(self.peer_versions.check_peers()).is_ok();
+        let is_leader = self.check_leader().is_ok();
         let due =
-            extent.filter(|it| is_allowed && it.range.through <= now - self.storage.tier_after);
+            extent.filter(|it| is_leader && it.range.through <= now - self.storage.tier_after);
         if due.is_none() {
             self.report_upload_problem(None);
         }

@@ -9,9 +9,10 @@ use shadowtee_rpc::{Status, WithPayloads};
 
 use super::read::report_damage;
 use super::shard::Shard;
+use crate::PartitionStatus;
 use crate::command::Command;
 use crate::index::Index;
-use crate::protocol::EncodedCommit;
+use crate::protocol::{CommitPage, CommitPosition, EncodedCommit};
 use crate::tier::{Catalog, StoredCommit, TierError, run_blocking};
 
 pub(super) const MAX_COMMITS_PER_PAGE: usize = 64;
@@ -26,6 +27,8 @@ struct CommitBounds {
     first_log_index: u64,
     log_start: Timestamp,
     catalog: Catalog,
+    /// Their cursors at the end of `entry_indexes`.
+    partitions: Vec<PartitionStatus>,
 }
 
 /// A commit in the Raft log, which is read on demand, or one from an object.
@@ -61,29 +64,101 @@ impl Shard {
         Ok(page)
     }
 
-    /// The ranges of one partition's commits increase, so this is a binary search over entries.
+    pub async fn follow_commits(
+        self: Arc<Self>,
+        (run, position): (RunId, CommitPosition),
+    ) -> Result<WithPayloads<CommitPage>, Status> {
+        let mut page = WithPayloads::<CommitPage>::default();
+        let Some(bounds) = self.get_commit_bounds(run).await? else {
+            page.header.partitions = Some(Vec::new());
+            return Ok(page);
+        };
+        page.header.next_index = match position {
+            CommitPosition::EntryIndex(entry_index) => entry_index,
+            CommitPosition::After(timestamp) => self.seek_commits(&bounds, timestamp).await?,
+        };
+        let commits = self.list_commits(&bounds, page.header.next_index).await?;
+        let is_last_page = commits.is_empty()
+            || commits.len() < MAX_COMMITS_PER_PAGE && matches!(commits[0], FoundCommit::InLog(_));
+        for found in commits {
+            if page.payloads.iter().map(Bytes::len).sum::<usize>() >= VERDICT_PAGE_BYTES {
+                return Ok(page);
+            }
+            page.header.next_index = found.entry_index() + 1;
+            page.payloads.extend(self.load_commit(found).await?.map(|commit| commit.verdicts));
+        }
+        let partitions = bounds.partitions.iter().map(|it| (it.slots, it.state));
+        page.header.partitions = is_last_page.then(|| partitions.collect());
+        Ok(page)
+    }
+
+    /// Returns an entry index that precedes no commit of a timestamp after `after`.
+    async fn seek_commits(
+        self: &Arc<Self>,
+        bounds: &CommitBounds,
+        after: Timestamp,
+    ) -> Result<u64, Status> {
+        let mut entry_index = bounds.entry_indexes.end;
+        for PartitionStatus { slots, state, start, .. } in &bounds.partitions {
+            let timestamp = Timestamp(after.max(*start).0.saturating_add(1));
+            if state.cursor >= timestamp
+                && let Some(commit) = self.search_commit(bounds, slots.first(), timestamp).await?
+            {
+                entry_index = entry_index.min(commit.entry_index);
+            }
+        }
+        Ok(entry_index)
+    }
+
     pub async fn find_verdicts(
         self: Arc<Self>,
-        (run, slot, timestamp): (RunId, Slot, Timestamp),
+        request: (RunId, Slot, Timestamp),
     ) -> Result<WithPayloads<Option<Timestamp>>, Status> {
+        let commit = self.find_commit(request).await?;
+        Ok(commit.map_or_else(WithPayloads::default, |StoredCommit { range, verdicts, .. }| {
+            WithPayloads { header: Some(range.through), payloads: vec![verdicts] }
+        }))
+    }
+
+    pub async fn find_commit_index(
+        self: Arc<Self>,
+        request: (RunId, Slot, Timestamp),
+    ) -> Result<Option<u64>, Status> {
+        Ok(self.find_commit(request).await?.map(|commit| commit.entry_index))
+    }
+
+    async fn find_commit(
+        self: Arc<Self>,
+        (run, slot, timestamp): (RunId, Slot, Timestamp),
+    ) -> Result<Option<StoredCommit>, Status> {
         self.check_ownership(slot.into(), timestamp)?;
-        let mut page = WithPayloads::default();
-        let Some(bounds) = self.get_commit_bounds(run).await? else { return Ok(page) };
-        let Range { mut start, mut end } = bounds.entry_indexes;
+        let Some(bounds) = self.get_commit_bounds(run).await? else { return Ok(None) };
+        self.search_commit(&bounds, slot, timestamp).await
+    }
+
+    /// Returns the first commit for `slot` that ends at or after `timestamp`. The ranges of one partition's
+    /// commits increase, so this is a binary search over entries.
+    async fn search_commit(
+        self: &Arc<Self>,
+        bounds: &CommitBounds,
+        slot: Slot,
+        timestamp: Timestamp,
+    ) -> Result<Option<StoredCommit>, Status> {
+        let (Range { mut start, mut end }, mut found) = (bounds.entry_indexes.clone(), None);
         while start < end {
             let middle = start.midpoint(end);
-            match self.find_partition_commit(&bounds, slot, middle..end).await? {
+            match self.find_partition_commit(bounds, slot, middle..end).await? {
                 Some(commit) if commit.range.through < timestamp => {
                     start = commit.entry_index + 1;
                 }
-                Some(StoredCommit { range, verdicts, .. }) => {
-                    page = WithPayloads { header: Some(range.through), payloads: vec![verdicts] };
-                    end = if range.after < timestamp { start } else { middle };
+                Some(commit) => {
+                    end = if commit.range.after < timestamp { start } else { middle };
+                    found = Some(commit);
                 }
                 None => end = middle,
             }
         }
-        Ok(page)
+        Ok(found)
     }
 
     /// Returns the first commit among `entry_indexes` by the partition of `slot`.
@@ -121,6 +196,7 @@ impl Shard {
                 first_log_index: state.first_retained_index,
                 log_start: state.get_log_start(),
                 catalog: state.catalog.clone(),
+                partitions: state.get_partial_run_status(run).partitions,
             })
         });
         let Some(bounds) = bounds.await? else { return Ok(None) };

@@ -181,9 +181,13 @@ impl ShardState {
         };
         let has_unknown_split = header.last_split_time > Timestamp(0)
             && splits.iter().all(|split| split.after != header.last_split_time);
-        if has_unknown_split || self.is_successor_of(header.known_timeline) {
+        if self.is_successor_of(header.known_timeline) {
             self.exclusions.insert(self.applied_index, Exclusion::ALL);
             return AppendReply { is_from_previous_log: true, ..reply };
+        }
+        if has_unknown_split {
+            self.exclusions.insert(self.applied_index, Exclusion::ALL);
+            return AppendReply { has_undone_split: true, splits, ..reply };
         }
         if let Some(downtime) = header.agent_downtime {
             self.add_untraced_gap(self.now - downtime - MAX_APPEND_DELAY);

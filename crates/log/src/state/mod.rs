@@ -35,8 +35,8 @@ use crate::{
 };
 
 /// From version 2, a run's summary has a version of its own. Version 3 appends the fields from
-/// `splits` on.
-const SNAPSHOT_VERSION: u8 = 3;
+/// `splits` on, and version 4 `disabled_version`.
+const SNAPSHOT_VERSION: u8 = 4;
 
 /// About seven months of daily restarts of 300 gateways.
 const MAX_RETIRED_ID_COUNT: usize = 1 << 16;
@@ -92,6 +92,7 @@ pub(crate) struct ShardState {
     /// The most recently retired producers, oldest first.
     retired_ids: VecDeque<ProducerId>,
     fingerprint_periods: Vec<FingerprintPeriod>,
+    disabled_version: Option<u64>,
 }
 
 impl ShardState {
@@ -125,6 +126,7 @@ impl ShardState {
             purged_run_starts: BTreeMap::new(),
             retired_ids: VecDeque::new(),
             fingerprint_periods: Vec::new(),
+            disabled_version: None,
         }
     }
 
@@ -226,12 +228,13 @@ impl ShardState {
             shard: self.shard,
             health: ShardHealth { now, closed, purged_through, ..health },
             active_fingerprint: self.active_fingerprint,
+            disabled_version: self.disabled_version,
             producers: self.producers.clone(),
             activity: self.activity.clone(),
             tier: TierStatus {
                 through: self.catalog.through,
                 stored_bytes: self.catalog.objects().iter().map(|object| object.length).sum(),
-                problems: Vec::new(),
+                ..TierStatus::default()
             },
             retired: self.retired.clone(),
             runs: self.runs.keys().map(|&id| (id, self.get_partial_run_status(id))).collect(),

@@ -109,6 +109,7 @@ impl ShardState {
     pub(super) fn apply_management(&mut self, change: Management) -> Result<(), String> {
         match change {
             Management::ActivateFingerprint(new) => self.activate_fingerprint(new),
+            Management::RecordKillSwitch(version) => self.disabled_version = version,
             Management::OpenRun { run, start, end, partitions } => {
                 self.open_run(run, start, end, &partitions)?;
             }

@@ -179,15 +179,6 @@ fn active_producers_share_the_bytes_in_flight() {
 }
 
 #[test]
-fn capturing_writes_only_entries_that_release_version_1_applies() {
-    let mut replica = create_replica();
-    replica.fill(20);
-    assert!(replica.entries.iter().all(|entry| entry[0] == 1));
-    replica.commit(build_commit(1, START, replica.now, 0));
-    assert_eq!(replica.entries.last().unwrap()[0], 2);
-}
-
-#[test]
 fn requests_that_a_restored_log_lacks_are_dropped_and_leave_a_gap() {
     let mut replica = create_replica();
     replica.append(build_header(0, 1), &[build_record(0, START, 1)]);

@@ -26,13 +26,14 @@ fn create_client(config: &str) -> LogClient {
 async fn list_batch_sizes(outcomes: Vec<Result<u64, Status>>) -> Vec<usize> {
     let batch_sizes = Arc::new(Mutex::new(Vec::new()));
     let (mut router, received_sizes) = (Router::new(), batch_sizes.clone());
-    router.add(protocol::APPEND_1, move |request, _| {
+    router.add(protocol::APPEND, move |request, _| {
         let mut sizes = received_sizes.lock();
         sizes.push(request.payloads.iter().map(Bytes::len).sum());
         let outcome = outcomes[sizes.len() - 1].clone();
-        std::future::ready(
-            outcome.map(|next_sequence| AppendReply { next_sequence, ..AppendReply::default() }),
-        )
+        std::future::ready(outcome.map(|next_sequence| protocol::AppendResponse {
+            reply: AppendReply { next_sequence, ..AppendReply::default() },
+            topology: None,
+        }))
     });
     let listener = Transport::new(Role::Log, None).unwrap().bind("127.0.0.1:0").await.unwrap();
     let server = listener.serve(router);

@@ -100,7 +100,8 @@ fn the_parent_ignores_an_append_that_was_routed_without_the_split() {
     let screening = parent.state.build_screening(STAMP, SlotRange::ALL, STAMP.timeline, parent.now);
     assert!(screening.unwrap().screen(&batch).unwrap_err().contains("is not in this shard"));
     let header = AppendHeader { last_split_time: START, ..build_header(4, 0) };
-    assert!(parent.append(header, &[]).is_from_previous_log);
+    let reply = parent.append(header, &[]);
+    assert!(reply.has_undone_split && !reply.is_from_previous_log);
 }
 
 #[test]

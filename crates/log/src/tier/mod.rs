@@ -4,6 +4,7 @@
 //! footer has the checksum of every other section. So a store is not trusted for any byte.
 
 mod block;
+mod bucket;
 mod catalog;
 mod object;
 mod reader;
@@ -15,7 +16,7 @@ pub(crate) use self::catalog::{Catalog, Location, ObjectId, ObjectInfo};
 pub(crate) use self::object::{Section, StoredCommit, list_sections};
 pub(crate) use self::reader::{ObjectSource, SectionCache, SectionKey, TierReader};
 pub use self::store::{SpanStore, StoreUse};
-pub(crate) use self::store::{get_prefix_path, get_shard_prefix};
+pub(crate) use self::store::{describe_error, get_log_prefix, get_prefix_path, get_shard_prefix};
 pub(crate) use self::writer::ObjectWriter;
 
 /// An object or its store is unusable.

@@ -9,25 +9,34 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3Builder;
+use object_store::client::{HttpConnector, ReqwestConnector};
 use object_store::local::LocalFileSystem;
+use object_store::path::Path as ObjectPath;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ClientOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
 use shadowtee_capture::ShardId;
 use shadowtee_config::ObjectStoreConfig;
 use xxhash_rust::xxh3::Xxh3;
 
+use super::bucket::Bucket;
 use super::{ObjectId, ObjectInfo, TierError};
+use crate::files::BLOCK_EXTENSION;
 
 /// An object of 256 MiB passes in this time at 1 MB/s.
 const TRANSFER_TIMEOUT: Duration = Duration::from_mins(5);
 const RANGE_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_CONCURRENT_DELETION_COUNT: usize = 20;
 const PREFIX_EXTENSION: &str = "prefix";
 
 /// A flat set of immutable objects: a directory, or a prefix in an S3-compatible bucket.
 #[derive(Clone)]
-pub struct SpanStore(Arc<dyn ObjectStore>);
+pub struct SpanStore {
+    pub(crate) objects: Arc<dyn ObjectStore>,
+    /// The same objects, unless they are in a directory.
+    bucket: Option<Bucket>,
+}
 
-fn describe_error(error: impl std::error::Error) -> TierError {
+pub(crate) fn describe_error(error: impl std::error::Error) -> TierError {
     let causes = std::iter::successors(error.source(), |cause| cause.source());
     match causes.last().map(ToString::to_string).filter(|root| !error.to_string().contains(root)) {
         Some(root_cause) => TierError::Store(format!("{error}: {root_cause}")),
@@ -44,10 +53,14 @@ fn describe_read_error(id: ObjectId) -> impl Fn(object_store::Error) -> TierErro
     }
 }
 
-/// Returns the prefix of one shard's objects. Each log has another `first_timeline`, so two
-/// clusters in one bucket never see each other's objects.
+/// Each log has another `first_timeline`, so two clusters in one bucket never see each other's objects.
+pub(crate) fn get_log_prefix(first_timeline: u64) -> String {
+    format!("log-{first_timeline}")
+}
+
+/// Returns the prefix of one shard's objects.
 pub(crate) fn get_shard_prefix(first_timeline: u64, shard: ShardId) -> String {
-    format!("log-{first_timeline}/shard-{shard}")
+    format!("{}/shard-{shard}", get_log_prefix(first_timeline))
 }
 
 /// Returns the file in which a node records, for `teardown`, the result of [`get_shard_prefix`] and
@@ -99,12 +112,17 @@ impl SpanStore {
             .with_region(&config.region)
             .with_access_key_id(credentials.access_key_id)
             .with_secret_access_key(credentials.secret_access_key)
-            .with_client_options(options)
+            .with_client_options(options.clone())
+            // Not every store has `DeleteObjects`.
+            .with_disable_bulk_delete(true)
             .with_retry(RetryConfig { max_retries: 2, ..RetryConfig::default() });
         if let Some(endpoint) = &config.endpoint {
             builder = builder.with_endpoint(endpoint);
         }
-        Ok(Self(Arc::new(builder.build().map_err(describe_error)?)).with_prefix(&config.prefix))
+        let store = builder.build().map_err(describe_error)?;
+        let client = ReqwestConnector::default().connect(&options).map_err(describe_error)?;
+        let bucket = Some(Bucket { store: store.clone(), client, prefix: Default::default() });
+        Ok(Self { objects: Arc::new(store), bucket }.with_prefix(&config.prefix))
     }
 
     /// Opens `directory`, deletes the files of interrupted writes, and lists its objects.
@@ -121,14 +139,16 @@ impl SpanStore {
                 std::fs::remove_file(file.path())?;
             }
         }
-        let store = Self(Arc::new(LocalFileSystem::new_with_prefix(directory)?.with_fsync(true)));
+        let files = LocalFileSystem::new_with_prefix(directory)?.with_fsync(true);
+        let store = Self { objects: Arc::new(files), bucket: None };
         let objects = store.list_objects().await.map_err(std::io::Error::other)?;
         Ok((store, objects))
     }
 
     /// Returns the objects below `prefix`.
     pub fn with_prefix(&self, prefix: &str) -> Self {
-        Self(Arc::new(PrefixStore::new(self.0.clone(), prefix)))
+        let bucket = self.bucket.clone().map(|it| Bucket { prefix: it.get_path(prefix), ..it });
+        Self { objects: Arc::new(PrefixStore::new(self.objects.clone(), prefix)), bucket }
     }
 
     /// Stores `bytes` durably, and reads them back.
@@ -137,14 +157,18 @@ impl SpanStore {
         object: &ObjectInfo,
         bytes: Bytes,
     ) -> Result<(), TierError> {
-        self.0.put(&object.id().to_string().into(), bytes.into()).await.map_err(describe_error)?;
+        self.objects
+            .put(&object.id().to_string().into(), bytes.into())
+            .await
+            .map_err(describe_error)?;
         self.verify_object(object).await
     }
 
     /// Reads the whole object, and compares its checksum.
     pub(crate) async fn verify_object(&self, object: &ObjectInfo) -> Result<(), TierError> {
         let (id, mut hasher) = (object.id(), Box::new(Xxh3::new()));
-        let response = self.0.get(&id.to_string().into()).await.map_err(describe_read_error(id))?;
+        let response =
+            self.objects.get(&id.to_string().into()).await.map_err(describe_read_error(id))?;
         let mut chunks = response.into_stream();
         while let Some(chunk) = chunks.try_next().await.map_err(describe_error)? {
             hasher.update(&chunk);
@@ -160,13 +184,13 @@ impl SpanStore {
     ) -> Result<Bytes, TierError> {
         let path = id.to_string().into();
         let read = async {
-            let error = match self.0.get_range(&path, range.clone()).await {
+            let error = match self.objects.get_range(&path, range.clone()).await {
                 Ok(bytes) => return Ok(bytes),
                 Err(error) => describe_read_error(id)(error),
             };
             // A range past the end of a truncated object has no error variant of its own.
             let is_truncated = matches!(error, TierError::Store(_))
-                && self.0.head(&path).await.is_ok_and(|metadata| metadata.size < range.end);
+                && self.objects.head(&path).await.is_ok_and(|metadata| metadata.size < range.end);
             Err(if is_truncated { TierError::from_corruption(id) } else { error })
         };
         let timeout_error =
@@ -176,7 +200,7 @@ impl SpanStore {
 
     /// Returns the name and length of each object. Other files are ignored.
     pub(crate) async fn list_objects(&self) -> Result<Vec<(ObjectId, u64)>, TierError> {
-        let objects = self.0.list(None).try_filter_map(|file| {
+        let objects = self.objects.list(None).try_filter_map(|file| {
             std::future::ready(
                 Ok(ObjectId::parse(file.location.as_ref()).map(|id| (id, file.size))),
             )
@@ -185,37 +209,55 @@ impl SpanStore {
     }
 
     pub(crate) async fn delete_objects(&self, ids: Vec<ObjectId>) -> Result<(), TierError> {
-        let paths = stream::iter(ids).map(|id| Ok(id.to_string().into()));
-        let mut results = self.0.delete_stream(paths.boxed());
-        while let Some(result) = results.next().await {
-            match result {
-                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
-                Err(error) => return Err(describe_error(error)),
-            }
-        }
-        Ok(())
+        self.delete_paths(ids.iter().map(|id| id.to_string().into()).collect()).await
     }
 
-    /// Returns the prefix of each shard that has objects below `log_prefix`.
+    /// Deletes every version of each of `paths`. A missing object is no error.
+    pub(crate) async fn delete_paths(&self, paths: Vec<ObjectPath>) -> Result<(), TierError> {
+        let deletions = stream::iter(paths).map(|path| self.delete_path(path));
+        deletions.buffer_unordered(MAX_CONCURRENT_DELETION_COUNT).try_collect().await
+    }
+
+    async fn delete_path(&self, path: ObjectPath) -> Result<(), TierError> {
+        let result = match &self.bucket {
+            Some(bucket) => bucket.delete_object(path.as_ref()).await,
+            None => self.objects.delete(&path).await,
+        };
+        match result {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
+            result => result.map_err(describe_error),
+        }
+    }
+
+    /// Returns the prefix of each shard or replicated file that has objects below `log_prefix`.
     pub async fn list_shard_prefixes(
         &self,
         log_prefix: &str,
     ) -> Result<BTreeSet<String>, TierError> {
-        let prefixes = self.0.list(Some(&log_prefix.into())).try_filter_map(|file| {
+        let prefixes = self.objects.list(Some(&log_prefix.into())).try_filter_map(|file| {
             let prefix = file.location.as_ref().rsplit_once('/').map(|(prefix, _)| prefix.into());
             std::future::ready(Ok(prefix))
         });
         prefixes.try_collect().await.map_err(describe_error)
     }
 
+    /// Lists the spans and the blocks of replicated files. Other files are ignored.
+    async fn list_own_objects(&self) -> Result<Vec<ObjectMeta>, TierError> {
+        let objects = self.objects.list(None).try_filter(|ObjectMeta { location, .. }| {
+            let is_block = location.extension() == Some(BLOCK_EXTENSION);
+            std::future::ready(is_block || ObjectId::parse(location.as_ref()).is_some())
+        });
+        objects.try_collect().await.map_err(describe_error)
+    }
+
     /// Returns the total length of the objects.
     pub async fn get_stored_bytes(&self) -> Result<u64, TierError> {
-        Ok(self.list_objects().await?.iter().map(|(_, length)| length).sum())
+        Ok(self.list_own_objects().await?.iter().map(|object| object.size).sum())
     }
 
     /// Deletes every object.
     pub async fn delete_all_objects(&self) -> Result<(), TierError> {
-        self.delete_objects(self.list_objects().await?.into_iter().map(|(id, _)| id).collect())
-            .await
+        let objects = self.list_own_objects().await?;
+        self.delete_paths(objects.into_iter().map(|object| object.location).collect()).await
     }
 }

@@ -100,6 +100,7 @@ pub fn generate_capture(random: &mut StdRng) -> RawCapture {
         Response { status: 201, headers, body: to_bytes(response_body), ..Response::default() };
     RawCapture {
         body_interval: None,
+        body_pause: None,
         is_oversized: false,
         id: CaptureId(random.random()),
         origin: RawOrigin::Inbound {

@@ -40,8 +40,10 @@ impl<'a> Walker<'a> {
         output: &mut String,
     ) -> Result<()> {
         let (mut batch, mut decoded) = (TokenBatch::default(), String::new());
-        for (index, pair) in text.split('&').enumerate() {
-            if index > 0 {
+        let mut has_pair = false;
+        for pair in text.split('&') {
+            let (pair_start, mut is_omitted) = (output.len(), false);
+            if has_pair {
                 output.push('&');
             }
             self.descend(|walker| {
@@ -60,6 +62,11 @@ impl<'a> Walker<'a> {
                     field = walker.write_field_name(cursor, name, output)?;
                     Ok(true)
                 })?;
+                is_omitted = field.is_omitted() && !walker.is_sampling;
+                if is_omitted {
+                    output.truncate(pair_start);
+                    return Ok(());
+                }
                 output.push('=');
                 let start = output.len();
                 if decode_plain_words(value, dialect, &mut decoded)
@@ -74,6 +81,11 @@ impl<'a> Walker<'a> {
                         || walker.mask_value(field, value, output)?)
                 })
             })?;
+            has_pair |= !is_omitted;
+        }
+        // An empty query string would show that a flag was omitted.
+        if !has_pair && output.ends_with('?') {
+            output.pop();
         }
         self.flush_batch(&mut batch, output);
         Ok(())

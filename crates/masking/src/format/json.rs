@@ -109,6 +109,7 @@ impl<'a> Walker<'a> {
                 let literal = document.reader.read_number()?;
                 let output = document.rewriter.copy_until(start);
                 if cursor.get_action() == Action::Tokenize
+                    && cursor.get_value_type().is_none()
                     && literal.bytes().all(|byte| byte.is_ascii_digit())
                     && !cursor.clears_number(literal)
                 {
@@ -149,12 +150,12 @@ impl<'a> Walker<'a> {
 
     /// Reads the next value if `keep` leaves it unchanged, as far as a quick test can tell.
     #[inline(always)]
-    fn skip_kept_value(&self, reader: &mut JsonReader) -> Result<bool> {
+    fn skip_kept_value(&self, cursor: Cursor<'a>, reader: &mut JsonReader) -> Result<bool> {
         let (first_byte, start) = (reader.peek_byte(), reader.index);
         let is_unchanged = match first_byte {
             Some(b'"') => {
                 let text = reader.read_string()?;
-                !may_be_json(&text) && self.is_known_clean(&text)
+                !may_be_json(&text) && self.is_known_clean(&text) && cursor.admits_text(&text)
             }
             Some(b'0'..=b'9') => reader.read_number()?.len() < MIN_CARD_LENGTH,
             _ => false,
@@ -212,6 +213,10 @@ impl<'a> Walker<'a> {
         });
         let omitted_keys = self.list_omitted_keys(cursor, document);
         document.reader.expect_byte(b'{')?;
+        // Where the previous member ends, and whether any member is in the output.
+        let (mut previous_end, mut has_member) = (document.reader.index, false);
+        // The white space before the first member, while that and all later ones have been omitted.
+        let mut indentation = None;
         if document.reader.take_byte(b'}') {
             return Ok(());
         }
@@ -235,6 +240,32 @@ impl<'a> Walker<'a> {
                 }
             };
             let step = key_source.adjust_step(cursor, key, step);
+            let field = cursor.apply_step(step);
+            if (field.is_omitted() || omitted_keys.contains(&key))
+                && !is_sampling
+                && skip_scalar_member(reader)?
+            {
+                // Neither a comma nor white space may show that the member was there.
+                let rewriter = &mut document.rewriter;
+                if !has_member {
+                    indentation.get_or_insert(&rewriter.source[previous_end..key_start - 1]);
+                }
+                rewriter.copy_until(previous_end);
+                previous_end = reader.index;
+                let has_next_member = reader.take_byte(b',');
+                if !has_member {
+                    reader.peek_byte();
+                    previous_end = reader.index;
+                }
+                rewriter.skip_until(previous_end);
+                if has_next_member {
+                    continue;
+                }
+                return reader.expect_byte(b'}');
+            }
+            if let Some(indentation) = indentation.take() {
+                document.rewriter.output.push_str(indentation);
+            }
             if step.key_kind != KeyKind::Plain {
                 let output = document.rewriter.copy_until(key_start);
                 let output_start = output.len();
@@ -244,29 +275,36 @@ impl<'a> Walker<'a> {
                 }
             }
             reader.expect_byte(b':')?;
-            let field = cursor.apply_step(step);
-            if omitted_keys.contains(&key) && !is_sampling {
-                reader.expect_literal("true")?;
-                // Decoded messages have no white space. One of the member's commas is removed with it.
-                let output = document.rewriter.copy_until(key_start - 1);
-                let has_next_member = reader.peek_byte() == Some(b',');
-                if !has_next_member && output.ends_with(',') {
-                    output.pop();
-                }
-                document.rewriter.skip_until(reader.index + usize::from(has_next_member));
-            } else if field.get_action() != Action::Keep
+            if field.get_action() != Action::Keep
                 || is_sampling
-                || !self.skip_kept_value(reader)?
+                || !self.skip_kept_value(field, reader)?
             {
                 self.extend_path(step, key);
                 self.visit_json(field, document)?;
                 self.path.truncate(path_length);
             }
+            (previous_end, has_member) = (document.reader.index, true);
             if !document.reader.take_byte(b',') {
                 return document.reader.expect_byte(b'}');
             }
         }
     }
+}
+
+/// Reads the colon and the value after a member's key, unless that value is an object or an array.
+#[cold]
+fn skip_scalar_member(reader: &mut JsonReader) -> Result<bool> {
+    let start = reader.index;
+    reader.expect_byte(b':')?;
+    match reader.peek_byte() {
+        Some(b'{' | b'[') => reader.index = start,
+        Some(b'"') => drop(reader.read_string()?),
+        Some(b't') => _ = reader.expect_literal("true")?,
+        Some(b'f') => _ = reader.expect_literal("false")?,
+        Some(b'n') => _ = reader.expect_literal("null")?,
+        _ => _ = reader.read_number()?,
+    }
+    Ok(reader.index != start)
 }
 
 /// Whether a JSON boolean at `cursor` becomes `false`.

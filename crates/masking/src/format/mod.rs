@@ -18,6 +18,7 @@ pub mod percent;
 pub mod protocol;
 pub mod rpc;
 pub mod target;
+mod typed_values;
 mod xml;
 
 /// Copies a source text to an output, except for the ranges that the caller replaces.

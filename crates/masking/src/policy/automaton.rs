@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 
 use super::selector::Segment;
-use super::{Action, Decision, KnownNames, Rule};
+use super::{Action, Decision, KnownNames, Rule, ValueType};
 
 const MAX_STATE_COUNT: usize = 100_000;
 
@@ -20,6 +20,7 @@ pub(super) struct State {
     /// The strongest other rule that ends here.
     pub mask: Option<Decision>,
     pub tokenizes_keys: bool,
+    pub value_type: Option<ValueType>,
     /// Whether a `keep` rule ends here with a key, and not with `*`.
     pub is_kept_by_name: bool,
     /// Whether a `keep` rule continues from here with `*`.
@@ -117,7 +118,8 @@ impl Automaton {
                 transitions.entry(pending).or_insert_with_key(build_transitions).clone();
             for (rule, pattern) in ended.into_iter().map(|(index, _)| patterns[index]) {
                 let Some(decision) = &rule.decision else {
-                    state.tokenizes_keys = true;
+                    state.tokenizes_keys |= rule.value_type.is_none();
+                    state.value_type = state.value_type.max(rule.value_type);
                     continue;
                 };
                 let is_keep = decision.action.is_leaf_only();

@@ -1,7 +1,7 @@
 //! Follows the keys of a document through the shared rules and those of one route or table.
 
 use super::automaton::{Automaton, State};
-use super::{Action, Decision, Level, Version};
+use super::{Action, Decision, Level, ValueType, Version};
 use crate::detect::has_sensitive_value;
 use crate::flags::{has_numeric_flags, is_boolean_text};
 use crate::generalize::Grid;
@@ -44,6 +44,7 @@ pub struct Step {
     decision: DecisionId,
     action: Action,
     pub key_kind: KeyKind,
+    value_type: Option<ValueType>,
     scope: KeyScope,
 }
 
@@ -118,6 +119,7 @@ impl<'a> Cursor<'a> {
             decision: DecisionId::NONE,
             action: Action::Tokenize,
             key_kind: KeyKind::Plain,
+            value_type: None,
             scope: KeyScope::default(),
         };
         Self { automata: [shared, specific], last_step }
@@ -180,7 +182,9 @@ impl<'a> Cursor<'a> {
             None => Action::Tokenize,
         };
         let key_kind = self.classify_key(parents, key);
-        let step = Step { state_indexes, inherited, decision, action, key_kind, scope };
+        let [shared, specific] = self.get_states(state_indexes);
+        let value_type = specific.value_type.or(shared.value_type);
+        let step = Step { state_indexes, inherited, decision, action, key_kind, value_type, scope };
         if key_kind == KeyKind::Data { step } else { step.with_stored_name(key) }
     }
 
@@ -189,9 +193,14 @@ impl<'a> Cursor<'a> {
             |state: &&State| state.keeps_any_key || state.successors.contains_key(key);
         let is_named = |key: &str| self.automata.iter().any(|each| each.names.keys.contains(key));
         let scope = self.last_step.scope;
-        let has_key_list = scope.is_map
-            || scope.requires_key_list
-            || (!scope.ignores_key_list && self.automata.iter().any(|each| each.has_key_list));
+        let has_declared_list =
+            !scope.ignores_key_list && self.automata.iter().any(|each| each.has_key_list);
+        let has_key_list = scope.is_map || scope.requires_key_list || has_declared_list;
+        let is_admitted = || !has_declared_list || self.automata[1].names.admits_key(key);
+        let is_id = || {
+            self.get_value_type() == Some(ValueType::IdMap)
+                && (key.bytes().all(|byte| byte.is_ascii_digit()) || crate::is_uuid(key))
+        };
         let may_be_person = || {
             self.get_version() >= Version::V5
                 && scope.may_be_map
@@ -217,7 +226,8 @@ impl<'a> Cursor<'a> {
         if parents.iter().any(|state| state.tokenizes_keys)
             || !(parents.iter().any(is_selected)
                 || is_named(key)
-                || (is_field_name() && !is_postcode()))
+                || is_id()
+                || (is_field_name() && is_admitted() && !is_postcode()))
         {
             KeyKind::Data
         } else if key.contains(['%', '&', '\\']) || has_sensitive_value(key) {
@@ -352,6 +362,26 @@ impl<'a> Cursor<'a> {
     /// Returns the grid that `generalize` gives to a leaf at this position.
     pub fn get_grid(self) -> Option<Grid> {
         Grid::parse(self.get_decision()?.constant.as_deref()?)
+    }
+
+    /// Returns the type that `types` declares at this position.
+    #[inline(always)]
+    pub fn get_value_type(self) -> Option<ValueType> {
+        self.last_step.value_type
+    }
+
+    /// Whether the declared type, if any, allows a `keep` rule to apply to `text`.
+    #[inline(always)]
+    pub fn admits_text(self, text: &str) -> bool {
+        self.get_value_type().is_none_or(|value_type| value_type.admits_text(text))
+    }
+
+    /// Whether this field is removed, because its presence would show the value that a rule redacts.
+    #[inline(always)]
+    pub fn is_omitted(self) -> bool {
+        self.get_value_type() == Some(ValueType::Flag)
+            && self.get_action() == Action::Redact
+            && self.is_classified()
     }
 
     /// Returns the action on a leaf at this position.

@@ -5,9 +5,11 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 use shadowtee_config::InvalidValue;
 
+use super::decision::{DecisionTable, ListName};
+use super::known_names::get_key_shape;
 use super::route::RoutePattern;
 use super::selector::{Segment, parse_selector};
-use super::{Action, Decision, KeyTemplate, KnownNames, Level, Rule};
+use super::{Action, Decision, KeyTemplate, KnownNames, Level, Rule, ValueType};
 use crate::generalize::Grid;
 
 #[derive(Deserialize)]
@@ -17,10 +19,14 @@ pub struct PolicyFile {
     /// The hosts of each provider preset, in place of the provider's own.
     pub preset_hosts: BTreeMap<String, Vec<String>>,
     pub known_hosts: Option<Vec<String>>,
+    /// Makes `known_keys` apply to common words and numbers too. It is off because an existing list need
+    /// not have those; drafts turn it on. See `journal/declared-types.md`.
+    pub strict_keys: bool,
     /// Off because it renames the routes that rules and the gate select. See `journal/codecs.md`.
     pub graphql_operation_routes: bool,
     /// Paths of `FileDescriptorSet` files, relative to the policy file.
     pub descriptor_sets: Vec<String>,
+    pub decision: BTreeMap<String, DecisionTable>,
     pub shared: Section,
     pub inbound: BTreeMap<String, Section>,
     pub outbound: BTreeMap<String, Section>,
@@ -35,8 +41,10 @@ impl Default for PolicyFile {
             presets: vec!["http".into()],
             preset_hosts: BTreeMap::new(),
             known_hosts: None,
+            strict_keys: false,
             graphql_operation_routes: false,
             descriptor_sets: Vec::new(),
+            decision: BTreeMap::new(),
             shared: Section::default(),
             inbound: BTreeMap::new(),
             outbound: BTreeMap::new(),
@@ -58,14 +66,18 @@ pub struct Section {
     redact: Vec<String>,
     redact_as: BTreeMap<String, String>,
     tokenize_keys: Vec<String>,
+    types: BTreeMap<ValueType, Vec<String>>,
     pub known_keys: Option<Vec<String>>,
 }
 
 impl PolicyFile {
     /// Collects the keys and hosts that the file names. Invalid ones are reported later.
     pub fn collect_names(&self) -> KnownNames {
-        let mut names =
-            KnownNames { has_host_list: self.known_hosts.is_some(), ..KnownNames::default() };
+        let mut names = KnownNames {
+            has_host_list: self.known_hosts.is_some(),
+            has_strict_keys: self.strict_keys,
+            ..KnownNames::default()
+        };
         let hosts = self.known_hosts.iter().chain(self.preset_hosts.values()).flatten();
         hosts.for_each(|host| names.add_host(host));
         let routes = || self.inbound.iter().chain(&self.outbound);
@@ -78,14 +90,18 @@ impl PolicyFile {
         }
         let sections = routes().map(|(_, section)| section).chain(self.table.values());
         for section in sections.chain(self.redis.values()).chain([&self.shared]) {
-            let selectors = section.list_entries(Level::Shared).into_iter();
-            let segments = selectors.flat_map(|entry| parse_selector(entry.1).unwrap_or_default());
+            let selectors = section.list_entries(Level::Shared).into_iter().map(|entry| entry.1);
+            let selectors = selectors.chain(section.types.values().flatten());
+            let segments =
+                selectors.flat_map(|selector| parse_selector(selector).unwrap_or_default());
             names.keys.extend(segments.filter_map(|segment| match segment {
                 Segment::Key(key) => Some(key),
                 _ => None,
             }));
             names.keys.extend(section.known_keys.iter().flatten().cloned());
         }
+        let numbered_keys = names.keys.iter().filter(|key| key.contains(char::is_alphabetic));
+        names.key_shapes = numbered_keys.filter_map(|key| get_key_shape(key)).collect();
         names
     }
 }
@@ -101,6 +117,20 @@ pub enum Scope<'a> {
 }
 
 impl Section {
+    pub fn get_list(&mut self, name: ListName) -> &mut Vec<String> {
+        match name {
+            ListName::Keep => &mut self.keep,
+            ListName::KeepSensitive => &mut self.keep_sensitive,
+            ListName::Tokenize => &mut self.tokenize,
+            ListName::Redact => &mut self.redact,
+        }
+    }
+
+    pub fn has_action_for(&self, selector: &str) -> bool {
+        let entries = self.list_entries(Level::Specific);
+        entries.iter().any(|(_, other, decision)| *other == selector && decision.is_some())
+    }
+
     /// Lists each selector, after the name of its list and before its effect.
     fn list_entries(&self, level: Level) -> Vec<(&'static str, &String, Option<Decision>)> {
         let decide = |action, constant| Some(Decision { level, action, constant });
@@ -158,7 +188,28 @@ impl Section {
                 "another list of this section has the same selector",
             )?;
             let is_reviewed = list_name == "keep_sensitive";
-            rules.push(Rule { selector: selector.clone(), patterns, decision, is_reviewed });
+            rules.push(Rule {
+                selector: selector.clone(),
+                patterns,
+                decision,
+                value_type: None,
+                is_reviewed,
+            });
+        }
+        for (&value_type, selectors) in &self.types {
+            let key = format!("{section_name}.types.{}", value_type.get_name());
+            for selector in selectors {
+                let patterns =
+                    check_result(parse_patterns(selector, scope, false), &key, selector)?;
+                let (selector, value_type) = (selector.clone(), Some(value_type));
+                rules.push(Rule {
+                    selector,
+                    patterns,
+                    decision: None,
+                    value_type,
+                    is_reviewed: false,
+                });
+            }
         }
         Ok(rules)
     }

@@ -12,6 +12,10 @@ use super::Version;
 pub struct KnownNames {
     /// The keys of every selector, and every `known_keys`.
     pub keys: FxHashSet<String>,
+    /// The result of [`get_key_shape`] for each of `keys` that has a letter.
+    pub key_shapes: FxHashSet<String>,
+    /// The policy's `strict_keys`.
+    pub has_strict_keys: bool,
     /// The routes' hosts and `known_hosts`, in lower case and without ports.
     pub hosts: BTreeSet<String>,
     /// The words of the routes' literal segments, in lower case.
@@ -22,7 +26,29 @@ pub struct KnownNames {
     pub version: Version,
 }
 
+/// A number of up to this many digits is an index, and no postcode or one-time code.
+const MAX_INDEX_LENGTH: usize = 3;
+
+/// Returns `key` with `0` for each of its numbers, if it has one.
+pub(super) fn get_key_shape(key: &str) -> Option<String> {
+    let mut shape =
+        Vec::from_iter(key.chars().map(|it| if it.is_ascii_digit() { '0' } else { it }));
+    shape.dedup_by(|left, right| (*left, *right) == ('0', '0'));
+    shape.contains(&'0').then(|| shape.into_iter().collect())
+}
+
 impl KnownNames {
+    /// Whether `strict_keys` admits `key`: each part between its dots is named, is an index, or differs
+    /// from a named key only in its numbers, as `item_12` does from `item_7`.
+    pub fn admits_key(&self, key: &str) -> bool {
+        let is_listed = |part: &str| {
+            self.keys.contains(part)
+                || (part.len() <= MAX_INDEX_LENGTH && part.bytes().all(|it| it.is_ascii_digit()))
+                || get_key_shape(part).is_some_and(|shape| self.key_shapes.contains(&shape))
+        };
+        !self.has_strict_keys || is_listed(key) || key.split('.').all(is_listed)
+    }
+
     /// Records `HOST[:PORT]`.
     pub fn add_host(&mut self, authority: &str) {
         let host = authority.rsplit_once(':').map_or(authority, |(host, _)| host);

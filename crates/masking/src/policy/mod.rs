@@ -4,6 +4,7 @@ mod automaton;
 mod change;
 mod compile;
 mod cursor;
+mod decision;
 mod descriptors;
 mod file;
 mod key_template;
@@ -12,6 +13,7 @@ mod listing;
 mod preset;
 mod route;
 mod selector;
+mod value_type;
 pub(crate) mod version;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +33,7 @@ pub use selector::format_selector;
 pub(crate) use selector::{Segment, is_match};
 use shadowtee_capture::Request;
 use shadowtee_config::{ConfigError, parse_toml};
+pub(crate) use value_type::ValueType;
 pub(crate) use version::Version;
 
 use crate::signature::Scheme;
@@ -109,8 +112,9 @@ pub(crate) struct Rule {
     /// As the file has it.
     pub selector: String,
     pub patterns: Vec<Vec<Segment>>,
-    /// `None` is `tokenize_keys`.
+    /// `None` is `tokenize_keys`, or an entry of `types`.
     pub decision: Option<Decision>,
+    pub value_type: Option<ValueType>,
     /// Whether it is in `keep_sensitive`, so that `policy check` accepts it.
     pub is_reviewed: bool,
 }
@@ -192,8 +196,9 @@ impl Policy {
     }
 
     fn compile(path: &Path, text: String) -> Result<Self, ConfigError> {
-        let file = parse_toml(path, version::remove_marker(&text))?;
-        let compiled = compile::compile_file(&file, &text)
+        let mut file: PolicyFile = parse_toml(path, version::remove_marker(&text))?;
+        let compiled = (file.expand_decisions())
+            .and_then(|()| compile::compile_file(&file, &text))
             .map_err(|source| ConfigError::Invalid { path: path.into(), source })?;
         Ok(Self(Arc::new(Compiled { text, ..compiled })))
     }
@@ -208,11 +213,6 @@ impl Policy {
         self.get_algorithm_version() < current.get_algorithm_version()
             && self.describe_rules() == current.describe_rules()
             && self.0.has_operation_routes == current.0.has_operation_routes
-    }
-
-    /// Whether it was activated under an algorithm version that only workers that decrypt environments replay.
-    pub fn supports_encrypted_environments(&self) -> bool {
-        self.get_algorithm_version() >= Version::V5
     }
 
     pub(crate) fn get_algorithm_version(&self) -> Version {
@@ -257,6 +257,7 @@ impl Policy {
         let shared = [("shared".to_owned(), &self.0.shared)];
         let mut lines = describe_rules(routes.chain(shared).chain(self.list_store_sections()));
         lines.extend(self.0.signature_schemes.iter().map(|scheme| scheme.description.clone()));
+        lines.extend(self.0.names.has_strict_keys.then(|| "strict keys".into()));
         lines.extend(self.0.descriptors.digest.map(|digest| format!("descriptors {digest}")));
         lines.extend(
             self.0.known_hosts.as_ref().map(|hosts| format!("hosts {}", sort_names(hosts))),
@@ -280,7 +281,7 @@ fn describe_rules<'a>(sections: impl Iterator<Item = (String, &'a RuleSet)>) -> 
     for (name, rule_set) in sections {
         for rule in &rule_set.rules {
             let effect = rule.decision.as_ref().map_or(
-                "keys".into(),
+                rule.value_type.map_or("keys", ValueType::get_name).into(),
                 |Decision { level, action, constant }| {
                     format!("{} {action} {}", *level as u8, serde_json::json!(constant))
                 },

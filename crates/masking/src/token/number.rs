@@ -85,17 +85,35 @@ impl Tokenizer {
             output.push_str(calling_code);
             return self.write_integer(national_number, output);
         }
-        let value = significant.bytes().fold(0, |sum, digit| sum * 10 + u128::from(digit - b'0'));
-        let band = find_band(value, significant.len() as u32, self.version);
+        // An invalid card number must not become a valid one.
+        self.permute_integer(significant, output, |token| {
+            find_brand_prefix_length(token, false).is_none()
+                && split_mobile_number(token, self.version).is_none()
+        });
+    }
+
+    /// Like [`Self::write_integer`], but digits with a card's form are permuted among those, and so stay distinct.
+    pub(crate) fn write_identifier(&self, digits: &str, output: &mut String) {
+        let significant = digits.trim_start_matches('0');
+        let is_card = |digits: &str| find_brand_prefix_length(digits, false).is_some();
+        if significant.len() > MAX_INTEGER_LENGTH || !is_card(significant) {
+            return self.write_integer(digits, output);
+        }
+        output.push_str(&digits[..digits.len() - significant.len()]);
+        self.permute_integer(significant, output, is_card);
+    }
+
+    /// Appends the token of `digits` among the integers of its band that satisfy `is_member`, as `digits`
+    /// must, by cycle walking.
+    #[inline]
+    fn permute_integer(&self, digits: &str, output: &mut String, is_member: impl Fn(&str) -> bool) {
+        let value = digits.bytes().fold(0, |sum, digit| sum * 10 + u128::from(digit - b'0'));
+        let band = find_band(value, digits.len() as u32, self.version);
         let (start, mut offset) = (output.len(), value - band.start);
-        // Cycle walking: an invalid card number must not become a valid one.
         loop {
             offset = self.cipher.permute(offset, band.end - band.start, band.start as u64);
             write!(output, "{}", band.start + offset).expect("writing to a String cannot fail");
-            let token = &output[start..];
-            if find_brand_prefix_length(token, false).is_none()
-                && split_mobile_number(token, self.version).is_none()
-            {
+            if is_member(&output[start..]) {
                 return;
             }
             output.truncate(start);

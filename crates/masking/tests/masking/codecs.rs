@@ -120,6 +120,7 @@ fn the_operation_is_part_of_the_route_if_the_policy_says_so() {
             responded_at: MonotonicTime(0),
             exchange: build_exchange("POST /", &[("content-type", JSON)], body.as_bytes()),
             body_interval: None,
+            body_pause: None,
             is_oversized: false,
         };
         let policy = format!("graphql_operation_routes = {is_enabled}\n{}", build_policy(""));

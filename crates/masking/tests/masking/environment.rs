@@ -1,6 +1,6 @@
 use std::collections::BTreeMap;
 
-use shadowtee_masking::{Key, hide_environment};
+use shadowtee_masking::{Key, hide_encrypted_arguments, hide_environment};
 
 fn create_environment() -> BTreeMap<String, String> {
     let variables = [("SIGNING", "correct-horse"), ("URL", "http://127.0.0.1:8081"), ("EMPTY", "")];
@@ -54,4 +54,27 @@ fn a_printed_part_of_a_value_is_replaced_too() {
         let output = hide_environment("production localhost client_id correct-horse", &environment);
         assert_eq!(output, "production localhost client_id ${KEY}", "{value}");
     }
+}
+
+#[test]
+fn a_printed_prefix_or_suffix_of_a_value_is_hidden() {
+    let environment = [("KEYS", "correct-horse-battery-staple"), ("STAGE", "production-7")];
+    let environment = environment.map(|(name, value)| (name.into(), value.into())).into();
+    let output =
+        hide_environment("signing with correct-horse...ery-staple in production", &environment);
+    assert_eq!(output, "signing with ${KEYS}...${KEYS} in production");
+}
+
+#[test]
+fn an_argument_that_can_be_a_secret_is_encrypted() {
+    let text = "/srv/app --port 8080 --config /srv/app.toml --password hunter2 --token=AbCdEf redis://:lantern@cache";
+    let (key, original) =
+        (Key::from_bytes([7; 32]), Vec::from_iter(text.split(' ').map(String::from)));
+    let mut command = original.clone();
+    key.encrypt_arguments(&mut command);
+    let expected = "/srv/app --port 8080 --config /srv/app.toml --password *** *** ***";
+    assert_eq!(hide_encrypted_arguments(&command).join(" "), expected);
+    assert_eq!(Key::from_bytes([8; 32]).decrypt_arguments(&mut command.clone()), None);
+    key.decrypt_arguments(&mut command).unwrap();
+    assert_eq!(command, original);
 }

@@ -18,6 +18,7 @@ const POLICY: &str = r#"
 fn build_capture(origin: RawOrigin, exchange: Exchange) -> RawCapture {
     RawCapture {
         body_interval: None,
+        body_pause: None,
         is_oversized: false,
         id: CaptureId([1; 16]),
         origin,

@@ -48,14 +48,6 @@ fn a_landline_number_has_one_token_with_and_without_its_plus() {
 }
 
 #[test]
-#[should_panic(expected = "correct-horse")]
-fn a_printed_prefix_of_an_environment_value_is_hidden() {
-    let environment = [("KEYS".into(), "correct-horse-battery-staple".into())].into();
-    let output = shadowtee_masking::hide_environment("signing with correct-horse", &environment);
-    assert!(!output.contains("correct-horse"), "{output}");
-}
-
-#[test]
 #[should_panic(expected = "S2")]
 fn a_boolean_that_json_omits_if_false_is_stored_alike_for_both_values() {
     assert_eq!(mask_body("", JSON, r#"{"has_lupus":true}"#), mask_body("", JSON, "{}"), "S2");

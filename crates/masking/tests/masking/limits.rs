@@ -38,9 +38,11 @@ fn mask_with_limits(policy: &str, exchange: Exchange, limits: CaptureLimits) -> 
         responded_at: time,
         exchange,
         body_interval: None,
+        body_pause: None,
         is_oversized: false,
     };
-    let result = create_masker(policy).mask_capture_with_limits(&capture, Timestamp(0), limits);
+    let result =
+        create_masker(policy).mask_capture_with_limits(&capture, Timestamp(0), None, limits);
     result.map(drop).map_err(|error| error.to_string())
 }
 

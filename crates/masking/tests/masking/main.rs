@@ -18,6 +18,7 @@ mod policy_change;
 mod presets;
 mod signatures;
 mod tokens;
+mod types;
 mod versions;
 
 use shadowtee_capture::{Exchange, Failure, Headers, Outcome, Request};

@@ -88,3 +88,27 @@ fn errors_name_the_key_and_the_value() {
         assert!(expected_parts.iter().all(|part| message.contains(part)), "{message}");
     }
 }
+
+#[test]
+fn a_decision_is_the_rules_of_its_sections_unless_a_section_has_its_own() {
+    let decision = "[decision.status]
+        action = 'keep'
+        shared = ['query.status']
+        inbound.'GET /a' = ['response.status', 'response.stage']
+        table.orders = ['status']\n";
+    let with_decision = format!("{decision}[inbound.'GET /a']\nredact = ['response.stage']");
+    let expanded = "shared.keep = ['query.status']
+        inbound.'GET /a' = { keep = ['response.status'], redact = ['response.stage'] }
+        table.orders.keep = ['status']";
+    assert_eq!(create_masker(&with_decision).fingerprint(), create_masker(expanded).fingerprint());
+
+    let conflict = "\n[decision.other]\naction = 'tokenize'\ntable.orders = ['status']";
+    for (text, expected) in [
+        (decision.into(), "the route needs a section"),
+        (with_decision + conflict, "has the same selector"),
+    ] {
+        let error = Policy::parse(&text).err().unwrap();
+        let message = format!("{error} {}", std::error::Error::source(&error).unwrap());
+        assert!(message.contains(expected), "{message}");
+    }
+}

@@ -6,6 +6,8 @@
 mod hmac;
 mod jwt;
 mod refusal;
+mod secrets;
+mod sigv4;
 
 use shadowtee_capture::{Capture, Request, Response, Timestamp};
 use shadowtee_config::{JwtConfig, ServiceConfig, Stub};
@@ -17,6 +19,8 @@ use self::jwt::JwtSigner;
 pub use self::jwt::KeyGenerationError;
 pub(crate) use self::jwt::restore_expired_tokens;
 pub(crate) use self::refusal::{AssumedSignature, SignatureChoice};
+use self::secrets::KnownSecrets;
+pub(crate) use self::sigv4::mark_invalid_signature;
 
 const SECRET_BYTES: usize = 32;
 
@@ -60,10 +64,15 @@ impl TokenSigner {
         self.hmac.configure_service(service);
     }
 
-    /// Returns a function that tells whether `replay.jwt.secret_variable` has signed a JSON Web Token.
-    pub fn create_token_verifier(&self) -> impl Fn(&str) -> bool + use<> {
-        let secret = self.jwt.as_ref().and_then(JwtSigner::get_secret);
-        move |token| secret.as_ref().is_some_and(|(_, secret)| jwt::verify_token(secret, token))
+    /// Returns [`KnownSecrets::find_secret`] for the secrets that `services` have in their sandboxes.
+    pub fn create_secret_finder(
+        &self,
+        services: [&ServiceConfig; 2],
+    ) -> impl Fn(&str) -> Option<usize> + use<> {
+        let mut services = services.map(Clone::clone);
+        services.iter_mut().for_each(|service| self.configure_service(service));
+        let secrets = KnownSecrets::new(&services);
+        move |text| secrets.find_secret(text)
     }
 
     /// Returns the stubs that serve the JSON Web Key Set.

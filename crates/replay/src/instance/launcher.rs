@@ -5,8 +5,9 @@ use std::rc::Rc;
 
 use shadowtee_capture::Timestamp;
 use shadowtee_cluster::NamedService;
-use shadowtee_config::{DatabaseConfig, ServiceConfig};
+use shadowtee_config::ServiceConfig;
 use shadowtee_sandbox::{Sandbox, SandboxSpec};
+use shadowtee_state::StateServer;
 use shadowtee_verdict::Side;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -23,6 +24,8 @@ pub(super) struct Launcher<'a> {
     pub service: &'a NamedService,
     /// What the sandbox's clock shows at first.
     pub start_time: Timestamp,
+    /// The servers of an executor's PostgreSQL stores.
+    pub state_servers: &'a [StateServer],
 }
 
 /// A sandbox whose calls are being answered.
@@ -33,23 +36,39 @@ pub(super) struct ServedSandbox {
     pub sandbox: Rc<Sandbox>,
 }
 
-impl Launcher<'_> {
+impl<'a> Launcher<'a> {
+    pub fn new(context: &'a Rc<RunContext>, side: Side, start_time: Timestamp) -> Self {
+        let recorder = Rc::new(EffectRecorder::new(context.clone(), side));
+        Self {
+            context,
+            recorder,
+            side,
+            service: context.get_service(side),
+            start_time,
+            state_servers: &[],
+        }
+    }
+
     /// Returns the service's configuration, with the keys that sign replayed tokens.
     pub fn build_service_config(&self) -> ServiceConfig {
         let mut config = self.service.config.clone();
-        self.context.signer.configure_service(&mut config);
-        config.environment.insert(shadowtee_capture::SANDBOX_VARIABLE.into(), "1".into());
+        let mut additions = ServiceConfig::default();
+        self.context.signer.configure_service(&mut additions);
+        additions.environment.insert(shadowtee_capture::SANDBOX_VARIABLE.into(), "1".into());
+        config.iter_environments_mut().for_each(|it| it.extend(additions.environment.clone()));
         config
     }
 
-    pub async fn create_sandbox(&self) -> Result<ServedSandbox, ReplayError> {
+    pub async fn create_sandbox(
+        &self,
+        has_virtual_timers: bool,
+    ) -> Result<ServedSandbox, ReplayError> {
         let run = &self.context.run.spec;
         let mut spec = SandboxSpec {
-            egress: run.egress.clone(),
-            store_addresses: run.database.iter().flat_map(DatabaseConfig::list_addresses).collect(),
+            has_virtual_timers,
             service: Some(self.service.config.clone()),
             clock_start: run.replay.virtual_clock.then(|| to_system_time(self.start_time)),
-            ..self.context.host.sandbox_spec.clone()
+            ..self.context.build_sandbox_spec()
         };
         spec.egress.stubs.splice(..0, self.context.signer.build_stubs());
         let (sandbox, mut events) =

@@ -1,5 +1,7 @@
 //! One side of a replay: a sandbox with its stores and its service.
 
+mod branches;
+mod email;
 mod images;
 mod launcher;
 mod messages;
@@ -13,20 +15,21 @@ use std::fmt::Display;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use futures::future::{OptionFuture, try_join_all};
+use futures::future::{TryFutureExt, try_join_all};
 use shadowtee_capture::{Failure, Outcome, Timestamp};
 use shadowtee_cluster::Generation;
 use shadowtee_diff::{Effect, Observation, StoreWrite};
-use shadowtee_sandbox::{SandboxError, Service};
+use shadowtee_sandbox::{Sandbox, SandboxError, Service};
+use shadowtee_state::StateServer;
 use shadowtee_verdict::{Side, UncomparedKind};
 use tokio::time::{sleep, timeout, timeout_at};
 
 pub(crate) use self::images::ImageCache;
 use self::launcher::{Launcher, ServedSandbox};
-pub(crate) use self::recorder::{EffectRecorder, OpenRequest, UnownedEffect};
+pub(crate) use self::recorder::{EffectRecorder, OpenRequest};
 use self::service_log::ServiceLog;
-use self::store::{Commits, SavedWrites, Store, StoreError};
-pub(crate) use self::stores::Stores;
+use self::store::{Commits, Store, StoreError};
+pub(crate) use self::stores::{SideImages, Stores};
 use crate::ReplayError;
 use crate::content_coding::mark_unaccepted_coding;
 use crate::context::{RunContext, to_system_time};
@@ -40,22 +43,10 @@ const CLOCK_STEP_MARGIN: Duration = Duration::from_secs(1);
 const STORE_TIMEOUT: Duration = Duration::from_mins(2);
 const STORE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
-pub(crate) const LANE_LOG_SUFFIX: &str = "-lane";
-
-/// What a pair of instances is for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Purpose {
-    /// It executes each request once, so the summary counts what it does outside any request.
-    Concurrent,
-    /// It executes requests alone. Its output goes to the log with this suffix.
-    Exclusive(&'static str),
-}
-
 /// Dropping it kills the service, then the stores, then the sandbox.
 pub(crate) struct Instance {
     pub side: Side,
     context: Rc<RunContext>,
-    purpose: Purpose,
     /// Replaced with the service, so that no connection to a killed process is reused.
     connections: RefCell<Rc<ConnectionPool>>,
     service: Service,
@@ -63,10 +54,10 @@ pub(crate) struct Instance {
     logged_crash_count: Cell<u64>,
     /// How many of the service's crashes [`Self::take_crash`] has returned.
     taken_crash_count: Cell<u64>,
+    /// How often [`Self::restart`] has been called.
+    restart_count: Cell<u64>,
     /// When the service last responded or was restarted.
     alive_at: Cell<Instant>,
-    /// Since when it had answered nothing at its last restart for that, until [`Self::take_hang`].
-    hung_since: Cell<Option<Instant>>,
     pub recorder: Rc<EffectRecorder>,
     pub stores: Stores,
     /// The latest time that the clock has shown since the last execution started, until it was last set.
@@ -78,41 +69,37 @@ pub(crate) struct Instance {
     sandbox: ServedSandbox,
 }
 
-/// Starts the candidate, and then the control if the run has one. Their clocks start at `start_time`.
-pub(crate) async fn start_instances(
+/// Starts one `side`, with a branch of each of `state_servers`.
+pub(crate) async fn start_executor_instance(
     context: &Rc<RunContext>,
     generation: Option<&Generation>,
+    state_servers: &[StateServer],
     start_time: Timestamp,
-    purpose: Purpose,
-) -> Result<Vec<Instance>, ReplayError> {
-    let sides = Side::ALL.iter().filter(|&&side| context.get_service(side).is_some());
-    let startups =
-        sides.map(|&side| start_instance(context, generation, start_time, purpose, side));
-    Box::pin(try_join_all(startups)).await
-}
-
-/// Starts a `side` that the run has.
-pub(crate) async fn start_instance(
-    context: &Rc<RunContext>,
-    generation: Option<&Generation>,
-    start_time: Timestamp,
-    purpose: Purpose,
     side: Side,
 ) -> Result<Instance, ReplayError> {
-    let service = context.get_service(side).expect("the side has a service");
-    let recorder = Rc::new(EffectRecorder::new(context.clone(), side, purpose));
-    let launcher = Launcher { context, recorder, side, service, start_time };
-    Box::pin(Instance::start(launcher, generation, purpose)).await
+    let launcher = Launcher { state_servers, ..Launcher::new(context, side, start_time) };
+    Box::pin(Instance::start(launcher, generation)).await
+}
+
+/// Opens the stores of `generation`. The migration of `side` runs at `time`, unless the worker has its result.
+pub(crate) async fn load_side_images(
+    context: &Rc<RunContext>,
+    generation: &Generation,
+    time: Timestamp,
+    side: Side,
+) -> Result<SideImages, ReplayError> {
+    let config =
+        context.run.spec.database.as_ref().expect("only a run with a database has generations");
+    Box::pin(SideImages::load(&Launcher::new(context, side, time), config, generation)).await
 }
 
 impl Instance {
     async fn start(
         launcher: Launcher<'_>,
         generation: Option<&Generation>,
-        purpose: Purpose,
     ) -> Result<Self, ReplayError> {
         let (context, side) = (launcher.context.clone(), launcher.side);
-        let sandbox = launcher.create_sandbox().await?;
+        let sandbox = launcher.create_sandbox(context.run.spec.replay.virtual_clock).await?;
         let mut config = launcher.build_service_config();
         let mut stores = Stores::default();
         if let Some((database_config, generation)) =
@@ -122,30 +109,29 @@ impl Instance {
             stores = Box::pin(start).await?;
             config.migration_command.clear();
             let egress = &context.run.spec.egress;
-            let has_uncaptured_target = !egress.kafka_clusters.is_empty()
+            let has_uncaptured_target = egress.has_message_sink()
                 || !egress.stubs.is_empty()
                 || !database_config.redis_stores.is_empty();
-            if (side, purpose) == (Side::Control, Purpose::Concurrent) && has_uncaptured_target {
+            if side == Side::Control && has_uncaptured_target {
                 Box::pin(stores.load_cleared_booleans(&launcher)).await?;
             }
         }
-        let service = Service::start(&sandbox.sandbox, &config, Vec::new()).await;
-        let service = service.map_err(|error| launcher.to_startup_error(&error))?;
+        let start = Service::start(&sandbox.sandbox, &config, Vec::new());
+        let start = start.map_err(|error| launcher.to_startup_error(&error));
+        let service = stores.watch_startup(&context, start).await?;
         if let Some(digest) = service.image_digest() {
             context.summary.borrow_mut().add_image_digest(side, digest);
         }
-        let suffix = if let Purpose::Exclusive(suffix) = purpose { suffix } else { "" };
-        let log_path = context.host.get_log_path(&format!("{}{suffix}-{side}", context.name));
+        let log_path = context.host.get_log_path(&format!("{}-{side}", context.name));
         Ok(Self {
             side,
-            purpose,
             connections: RefCell::default(),
             service,
             service_log: RefCell::new(ServiceLog::new(log_path)),
             logged_crash_count: Cell::new(0),
             taken_crash_count: Cell::new(0),
+            restart_count: Cell::new(0),
             alive_at: Cell::new(Instant::now()),
-            hung_since: Cell::default(),
             recorder: launcher.recorder,
             context,
             stores,
@@ -156,6 +142,14 @@ impl Instance {
         })
     }
 
+    pub fn sandbox(&self) -> &Sandbox {
+        &self.sandbox.sandbox
+    }
+
+    pub fn get_service(&self) -> &Service {
+        &self.service
+    }
+
     pub fn to_error(&self, cause: &dyn Display) -> ReplayError {
         ReplayError::Environment {
             side: self.side,
@@ -163,7 +157,7 @@ impl Instance {
         }
     }
 
-    fn to_store_error(&self, error: StoreError) -> ReplayError {
+    pub fn to_store_error(&self, error: StoreError) -> ReplayError {
         match error {
             StoreError::Storage(cause) => {
                 ReplayError::Storage { side: self.side, cause: self.context.scrub_text(&cause) }
@@ -208,6 +202,13 @@ impl Instance {
         let deadline = Instant::now() + IDLE_TIMEOUT;
         let get_remaining_time = || deadline.saturating_duration_since(Instant::now());
         while self.sandbox.sandbox.wait_until_idle(get_remaining_time()).await {
+            if self.stores.has_sleeping_statement().await {
+                if get_remaining_time().is_zero() {
+                    break;
+                }
+                sleep(STORE_POLL_INTERVAL).await;
+                continue;
+            }
             // The next `read_commits` reports a failed store.
             let is_idle = !self.has_baseline.get()
                 || !self.call_stores(Store::is_idle).await.unwrap_or_default().contains(&false);
@@ -226,7 +227,13 @@ impl Instance {
         self.set_clock(self.read_clock(), None);
         self.alive_at.set(Instant::now());
         self.service.restart();
+        self.restart_count.update(|count| count + 1);
         self.connections.replace(Rc::default());
+    }
+
+    /// Returns how often the service has lost its memory, for any reason.
+    pub fn count_restarts(&self) -> u64 {
+        self.restart_count.get() + self.service.get_status().crash_count
     }
 
     /// Returns the end of the service's process as an effect, if it has crashed since the last call.
@@ -236,13 +243,6 @@ impl Instance {
         let is_planned = status.last_exit.is_some_and(|exit| exit.success());
         (self.taken_crash_count.replace(status.crash_count) < status.crash_count && !is_planned)
             .then(|| Effect::Write(StoreWrite::from_crash().into()))
-    }
-
-    /// Returns the end of the service's process as an effect, if it was restarted since the last call for
-    /// answering nothing. `has_stalled_since` tells whether it may have waited for the sandbox or a store.
-    pub fn take_hang(&self, has_stalled_since: impl Fn(Instant) -> bool) -> Option<Effect> {
-        let hung_since = self.hung_since.take()?;
-        (!has_stalled_since(hung_since)).then(|| Effect::Write(StoreWrite::from_crash().into()))
     }
 
     /// Whether calls may be waiting for the interceptor.
@@ -259,7 +259,7 @@ impl Instance {
         if self.is_ready() {
             return Ok(());
         }
-        let service = self.context.get_service(self.side).expect("the side has a service");
+        let service = self.context.get_service(self.side);
         let startup_timeout = service.config.startup_timeout;
         let wait = async {
             tokio::select! {
@@ -280,6 +280,17 @@ impl Instance {
     /// Sends `request` once, and returns the outcome without any effect. A service that has answered
     /// nothing for `request_timeout` is restarted. Only a failure of the sandbox is an error.
     pub async fn send_request(&self, request: &WireRequest) -> Result<Observation, ReplayError> {
+        let timeout = async { sleep(self.context.run.spec.replay.request_timeout).await };
+        self.send_request_until(request, timeout).await
+    }
+
+    /// Like [`Self::send_request`], but the response is awaited until `timeout` resolves. That is first
+    /// polled once the request is being sent.
+    pub async fn send_request_until(
+        &self,
+        request: &WireRequest,
+        timeout: impl Future<Output = ()>,
+    ) -> Result<Observation, ReplayError> {
         let request_timeout = self.context.run.spec.replay.request_timeout;
         let mut started_at = Instant::now();
         let connections = self.connections.borrow().clone();
@@ -289,11 +300,11 @@ impl Instance {
             started_at = if connection.is_some() { Instant::now() } else { started_at };
         }
         let mut outcome = match connection {
-            Some(connection) => {
-                let deadline = (started_at + request_timeout).into();
-                let outcome = timeout_at(deadline, connections.send_request(connection, request));
-                outcome.await.unwrap_or(Outcome::Failure(Failure::Timeout))
-            }
+            Some(connection) => tokio::select! {
+                biased;
+                outcome = connections.send_request(connection, request) => outcome,
+                () = timeout => Outcome::Failure(Failure::Timeout),
+            },
             None => Outcome::Failure(Failure::ConnectFailed),
         };
         let ended_at = Instant::now();
@@ -310,7 +321,6 @@ impl Instance {
                     "restarting the {}, which answered nothing for request_timeout",
                     self.side
                 );
-                self.hung_since.set(Some(started_at));
                 self.restart();
             }
             _ => {}
@@ -343,7 +353,8 @@ impl Instance {
         self.collect_effects(self.call_stores(Store::read_commits).await?)
     }
 
-    fn collect_effects(&self, stores: Vec<Commits>) -> Result<Vec<Effect>, ReplayError> {
+    /// Returns the effects of `stores`, and adds to the summary what no comparison covers.
+    pub fn collect_effects(&self, stores: Vec<Commits>) -> Result<Vec<Effect>, ReplayError> {
         let mut effects = Vec::new();
         for commits in stores {
             for statement in &commits.schema_changes {
@@ -362,7 +373,6 @@ impl Instance {
         for effect in &mut effects {
             // Field names and the summary show the target.
             if let Effect::Write(write) = effect {
-                self.context.has_store_writes.set(true);
                 self.context.count_cleared_sources(self.side, || write.list_false_fields());
                 std::sync::Arc::make_mut(write).target = self.context.scrub_text(&write.target);
             }
@@ -370,34 +380,11 @@ impl Instance {
         self.sandbox.failure.get().map_or(Ok(effects), |cause| Err(self.to_error(cause)))
     }
 
-    /// Like [`Self::read_commits`], after a restart. The DDL that a service repeats at each start is in
-    /// the baseline already, so it needs no undo.
-    pub async fn read_startup_commits(&self) -> Result<(), ReplayError> {
-        self.read_commits().await?;
-        self.stores.list_databases().for_each(|database| database.keep_startup_schema());
-        Ok(())
-    }
-
-    /// Makes the stores' current state the one that `undo_writes` restores.
+    /// Makes the stores' current state the one that later changes are relative to.
     pub async fn set_baseline(&self) -> Result<(), ReplayError> {
         self.collect_effects(self.call_stores(Store::set_baseline).await?)?;
         self.has_baseline.set(true);
         Ok(())
-    }
-
-    /// Undoes the writes that `read_commits` has returned since the baseline was set or restored.
-    pub async fn undo_writes(&self) -> Result<(), ReplayError> {
-        self.call_stores(Store::undo_writes).await.map(drop)
-    }
-
-    /// Makes the writes again that each of its stores has saved.
-    pub async fn redo_writes(&self, writes: Vec<Option<SavedWrites>>) -> Result<(), ReplayError> {
-        let mut writes = writes.into_iter();
-        let calls = self.call_stores(|store| {
-            let redo = writes.next().flatten().map(|writes| store.redo_writes(writes));
-            async { OptionFuture::from(redo).await.unwrap_or(Ok(())) }
-        });
-        calls.await.map(drop)
     }
 
     fn count_uncompared(&self, kind: UncomparedKind, name: &str, count: u64) {
@@ -437,31 +424,35 @@ impl Instance {
         Ok(traffic.iter().any(|(_, byte_count)| *byte_count > 0))
     }
 
-    /// Measures the overlay, and adds to the summary what the sandbox has counted. It takes several
-    /// milliseconds.
-    pub async fn collect_statistics(&self) -> Result<(), ReplayError> {
-        let sandbox = &self.sandbox.sandbox;
-        self.count_service_traffic().await?;
-        let connection_counts = self.call_stores(Store::update_statistics).await?;
-        if self.purpose != Purpose::Concurrent {
-            return Ok(());
-        }
-        for refusal in
-            sandbox.take_kernel_refusals().await.map_err(|error| self.to_error(&error))?
-        {
+    /// Adds the packets that the kernel has refused since the last call, and that are no effects, to the summary.
+    async fn count_kernel_refusals(&self) -> Result<(), ReplayError> {
+        let refusals = self.sandbox.sandbox.take_kernel_refusals().await;
+        for refusal in refusals.map_err(|error| self.to_error(&error))? {
             let refusal_count = self.recorder.discount_packets(&refusal.destination, refusal.count);
             let destination = self.context.scrub_text(&refusal.destination);
             self.context.count_refusals(self.side, &destination, refusal_count);
         }
-        for connections in connection_counts.into_iter().flatten() {
-            let [role, name] = [&connections.role, &connections.database]
-                .map(|text| self.context.scrub_text(text));
-            let mut summary = self.context.summary.borrow_mut();
-            summary.add_database_connections(
-                self.side,
-                &format!("{role}@{name}"),
-                connections.count,
-            );
+        Ok(())
+    }
+
+    /// Measures the overlay, and adds to the summary what the sandbox has counted. It takes several
+    /// milliseconds.
+    pub async fn collect_statistics(&self) -> Result<(), ReplayError> {
+        self.count_service_traffic().await?;
+        let connection_counts = self.call_stores(Store::update_statistics).await?;
+        if self.recorder.is_counted.get() {
+            self.count_kernel_refusals().await?;
+            self.context.count_connections(self.side, &connection_counts.concat());
+        }
+        Ok(())
+    }
+
+    /// Adds to the summary what no later attempt would count again for the requests that have been executed.
+    pub async fn prepare_commit(&self) -> Result<(), ReplayError> {
+        self.count_service_traffic().await?;
+        // The first packets of a flood have events, so the counters of a quiet sandbox need not be read.
+        if self.recorder.is_counted.get() && self.recorder.has_refused_packets.get() {
+            self.count_kernel_refusals().await?;
         }
         Ok(())
     }

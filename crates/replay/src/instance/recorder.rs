@@ -3,7 +3,7 @@
 //! An effect belongs to a request if it names that request, or if the request is executed alone.
 //! Any other is unowned.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -21,17 +21,18 @@ use shadowtee_interceptor::{
     FeatureCache, InterceptorEvent, PendingCall, Refusal, RefusalReason, find_recording,
 };
 use shadowtee_verdict::{Side, UncomparedKind};
+use tokio::sync::Notify;
 
-use super::messages::{KafkaActivity, build_write};
-use super::{LANE_LOG_SUFFIX, Purpose};
+use super::email::build_email_write;
+use super::messages::build_write;
+use crate::answer_delays::{AnswerDelay, ROUNDING_MARGIN, get_stall_duration};
 use crate::content_coding::decode_call_body;
 use crate::context::RunContext;
+use crate::credentials::mark_invalid_signature;
 use crate::recordings::{RecordingSearch, UncorrelatedRecordings};
 use crate::routes::list_targets;
 use crate::rpc::CallResponder;
 use crate::run_log::CLOCK_MARGIN;
-use crate::slow_calls::AnswerDelay;
-use crate::stub_writes::build_stub_write;
 use crate::values::Words;
 
 /// A request's effects beyond this count and its recordings are not kept. It already differs.
@@ -46,12 +47,16 @@ const SHARED_CALL_OVERHEAD_BYTES: usize = 4096;
 const MAX_WRITE_BYTES: usize = 64 << 20;
 /// How many unowned effects wait to be taken, and how many of their recordings are remembered.
 const MAX_UNOWNED_COUNT: usize = 1 << 16;
+/// How long a request is assumed to have been in flight, for a call that has no owner.
+const USUAL_LATENCY: Duration = Duration::from_millis(100);
 /// The kernel records no more destinations.
 const MAX_DESTINATION_COUNT: usize = 8192;
 /// A client that closes a response sooner after its head does not need the body. That is no timeout.
 const MIN_BODY_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long after a side's response the reset of a call that preceded it can be reported.
 const MAX_RESET_REPORT_DELAY: Duration = Duration::from_millis(250);
+/// How long a side may take to respond before it is checked for idleness.
+const IDLE_CHECK_DELAY: Duration = Duration::from_millis(1);
 
 /// One side's part of a request, from just before it is sent until its effects are complete.
 #[derive(Default)]
@@ -65,16 +70,22 @@ pub(crate) struct OpenRequest {
     is_used: Vec<bool>,
     /// Whether production's calls for it may lack the context that the side's have.
     may_lack_context: bool,
-    /// How long the answers from some of `recordings` wait, by index.
-    pub answer_delays: HashMap<usize, AnswerDelay>,
     /// The features of the unused `recordings`.
     feature_cache: FeatureCache,
     identifiers: Rc<RefCell<SessionState>>,
     /// Where calls that none of `recordings` answers may find another.
     pub search: Option<(Rc<RefCell<UncorrelatedRecordings>>, RecordingSearch)>,
+    /// Where the calls of a background job find their recordings.
+    pub job_search: Option<(Rc<RefCell<UncorrelatedRecordings>>, RecordingSearch)>,
+    job_recordings: HashSet<CaptureId>,
+    /// Whether the last virtual timer since it was sent did not end one of its calls, so that a background job
+    /// may be running.
+    has_fired_timer: bool,
+    /// The virtual time since it was sent.
+    elapsed: Duration,
+    /// The values of `elapsed` at which the delayed answers from `recordings` end.
+    answer_times: Vec<Duration>,
     pub effects: Vec<Effect>,
-    /// When it last made a call.
-    pub last_call_at: Option<Instant>,
     /// The destinations of refused attempts that were not HTTP, which production does not record.
     pub refused_connections: Vec<String>,
     extra_call_bytes: usize,
@@ -86,8 +97,6 @@ pub(crate) struct OpenRequest {
     pub answered_at: Option<Instant>,
     /// Whether the side has been idle since.
     pub has_been_idle: bool,
-    /// Its writes to stubs without context until then, if it is executed alone.
-    pub stub_writes: Vec<Effect>,
     shared_call_count: usize,
     shared_call_bytes: usize,
     write_count: usize,
@@ -116,13 +125,74 @@ impl OpenRequest {
         }
     }
 
-    /// Iterates over the recordings that the side has not used.
-    pub fn list_unused(&self) -> impl Iterator<Item = &Capture> {
-        self.recordings.iter().zip(&self.is_used).filter(|entry| !entry.1).map(|entry| entry.0)
+    /// Records that virtual time advances by `step`.
+    pub fn record_timer(&mut self, step: Duration) {
+        self.elapsed += step;
+        self.answer_times.retain(|&time| self.elapsed <= time + ROUNDING_MARGIN);
+        self.has_fired_timer = self.answer_times.iter().all(|&time| self.elapsed < time);
+        self.has_been_idle = self.answered_at.is_some();
+    }
+
+    /// Returns how long production took to respond.
+    pub fn get_recorded_latency(&self) -> Duration {
+        self.timestamp.duration_since(self.started_at)
+    }
+
+    /// Returns the delay of an answer from `recordings[index]`, and remembers when it ends.
+    fn start_delay(&mut self, index: usize) -> AnswerDelay {
+        let recording = &self.recordings[index];
+        let delay = AnswerDelay::from_recording(recording);
+        // A loop of retries must not keep the call window open.
+        if !self.is_used[index] {
+            let remainders = [Duration::ZERO, delay.body + get_stall_duration(recording)];
+            let ends = remainders.map(|it| delay.head + it).into_iter().filter(|it| !it.is_zero());
+            self.answer_times.extend(ends.map(|end| self.elapsed + end));
+        }
+        delay
+    }
+
+    fn has_delayed_answer(&self) -> bool {
+        self.answer_times.iter().any(|&end| self.elapsed < end)
+    }
+
+    /// Whether an answer to one of its calls is still incomplete just before `step` has passed.
+    pub fn awaits_answer(&self, step: Duration) -> bool {
+        let time = self.elapsed.saturating_add(step);
+        self.answer_times.iter().any(|&end| time <= end + ROUNDING_MARGIN)
+    }
+
+    /// Gives the calls in `effects`, which are earlier copies of its own, the marks that those have got since.
+    pub fn copy_timeout_marks(&self, effects: &mut [Effect]) {
+        let has_mark =
+            |call: &ObservedCall| call.request.headers.get(UNEXPIRED_TIMEOUT_HEADER).is_some();
+        for marked in self.effects.iter().filter_map(Effect::as_call).filter(|it| has_mark(it)) {
+            let is_copy =
+                |it: &&mut Effect| it.as_call().is_some_and(|it| it.answer == marked.answer);
+            if let Some(copy) = effects.iter_mut().rfind(is_copy) {
+                *copy = Effect::Call(marked.clone());
+            }
+        }
+    }
+
+    /// Chooses the recording of a background job's `call`. It is used up unless the call `is_open`.
+    fn select_job_recording(
+        &mut self,
+        call: &Request,
+        words: Words,
+        is_open: bool,
+    ) -> Option<Rc<Capture>> {
+        let (recordings, search) = self.job_search.as_ref()?;
+        let is_unused = |found: &Capture| !self.job_recordings.contains(&found.header.id);
+        let recording = recordings.borrow().select_recording(call, search, words, is_unused)?;
+        self.job_recordings.extend((!is_open).then_some(recording.header.id));
+        Some(recording)
+    }
+
+    pub fn has_unused_recording(&self) -> bool {
+        self.is_used.contains(&false)
     }
 
     fn add_effect(&mut self, effect: Effect) {
-        self.last_call_at = Some(Instant::now());
         if self.effects.len() - self.write_count - self.shared_call_count
             < self.recordings.len() + MAX_EXTRA_EFFECT_COUNT
             && self.extra_call_bytes < MAX_EXTRA_CALL_BYTES
@@ -135,7 +205,6 @@ impl OpenRequest {
 
     fn add_shared_call(&mut self, call: ObservedCall) {
         if self.shared_call_bytes < MAX_SHARED_CALL_BYTES {
-            self.last_call_at = Some(Instant::now());
             self.shared_call_count += 1;
             self.shared_call_bytes += SHARED_CALL_OVERHEAD_BYTES + call.request.body.len();
             self.effects.push(Effect::Call(call));
@@ -150,8 +219,8 @@ impl OpenRequest {
             index.map(|index| &self.recordings[index].exchange.outcome)
         {
             // A client that leaves the body unread stays connected too, but does not delay the response.
-            let is_unread =
-                self.answered_at.is_some_and(|it| it + MAX_RESET_REPORT_DELAY < reset_at);
+            let is_unread = self.has_been_idle
+                || self.answered_at.is_some_and(|it| it + MAX_RESET_REPORT_DELAY < reset_at);
             if is_unread || partial.body_duration < MIN_BODY_TIMEOUT {
                 return;
             }
@@ -239,29 +308,13 @@ fn has_same_content(left: &Request, right: &Request) -> bool {
         == (&right.target, &right.method, &right.authority, &right.body)
 }
 
-/// An effect that names no open request.
-pub(crate) struct UnownedEffect {
-    pub effect: Effect,
-    /// The recording that answered it, if it is a call.
-    pub recording: Option<Rc<Capture>>,
-    /// When it happened.
-    pub interval: std::ops::Range<Instant>,
-    /// Whether its context names a request whose call window has closed, so that no open one made it.
-    pub has_closed_owner: bool,
-}
-
-impl UnownedEffect {
-    pub fn new(effect: Effect, interval: std::ops::Range<Instant>) -> Self {
-        Self { effect, recording: None, interval, has_closed_owner: false }
-    }
-}
-
 #[derive(Default)]
 struct RecorderState {
     open_requests: HashMap<CaptureId, OpenRequest>,
     /// The request that is executed alone.
     exclusive_request: Option<CaptureId>,
-    unowned_effects: Vec<UnownedEffect>,
+    /// The effects that name no open request.
+    unowned_effects: Vec<Effect>,
     /// The size of the store writes among them.
     unowned_write_bytes: usize,
     /// The recordings that have answered unowned calls, as a set and oldest first.
@@ -270,7 +323,6 @@ struct RecorderState {
     undeclared_origins: HashSet<String>,
     /// By destination, the kernel's refusals that have become effects.
     recorded_packet_counts: HashMap<String, u64>,
-    kafka_activity: KafkaActivity,
 }
 
 impl RecorderState {
@@ -279,41 +331,40 @@ impl RecorderState {
         self.open_requests.get_mut(&id)
     }
 
-    /// Without a `context`, such a call is usually a poller's or an exporter's, and is not recorded.
-    fn add_shared_call(&mut self, context: Option<CallContext>, call: ObservedCall) {
-        if let Some(owner) = context.and_then(|context| self.open_requests.get_mut(&context.parent))
-        {
-            owner.add_shared_call(call);
-        }
-    }
-
-    fn add_unowned_effect(
+    /// Records a call that a stub or a context-free recording has answered.
+    fn add_shared_call(
         &mut self,
-        effect: Effect,
-        recording: Option<Rc<Capture>>,
         context: Option<CallContext>,
+        call: ObservedCall,
+        has_virtual_timers: bool,
     ) {
-        if self.unowned_effects.len() < MAX_UNOWNED_COUNT {
-            let now = Instant::now();
-            let has_closed_owner =
-                context.is_some_and(|it| !self.open_requests.contains_key(&it.parent));
-            self.unowned_effects.push(UnownedEffect {
-                effect,
-                recording,
-                interval: now..now,
-                has_closed_owner,
-            });
+        let is_write = call.answer == CallAnswer::StubbedWrite;
+        match self.get_owner(context) {
+            Some(owner) if context.is_some() => owner.add_shared_call(call),
+            _ if !has_virtual_timers && !is_write => {}
+            // A read after a timer is usually a poller's.
+            Some(owner) if is_write || !owner.has_fired_timer => owner.add_shared_call(call),
+            None if is_write => self.add_unowned_effect(Effect::Call(call)),
+            _ => {}
         }
     }
 
-    fn add_refused_connection(&mut self, destination: String) {
-        match self.get_owner(None) {
-            Some(owner) if owner.refused_connections.len() < MAX_EXTRA_EFFECT_COUNT => {
-                owner.refused_connections.push(destination);
-            }
-            Some(_) => {}
-            None => self.add_unowned_effect(Effect::Refusal(destination), None, None),
+    fn add_unowned_effect(&mut self, effect: Effect) {
+        if self.unowned_effects.len() < MAX_UNOWNED_COUNT {
+            self.unowned_effects.push(effect);
         }
+    }
+
+    /// Returns false if its request has too many.
+    fn add_refused_connection(&mut self, destination: String) -> bool {
+        match self.get_owner(None) {
+            Some(owner) if owner.refused_connections.len() >= MAX_EXTRA_EFFECT_COUNT => {
+                return false;
+            }
+            Some(owner) => owner.refused_connections.push(destination),
+            None => self.add_unowned_effect(Effect::Refusal(destination)),
+        }
+        true
     }
 }
 
@@ -321,40 +372,52 @@ pub(crate) struct EffectRecorder {
     side: Side,
     context: Rc<RunContext>,
     /// Whether the summary counts what no request has.
-    is_counted: bool,
-    /// Whether a call of no request can get a recording. In a lane that would make a job take another
-    /// path than the one by which it is known.
-    answers_unowned_calls: bool,
+    pub(super) is_counted: Cell<bool>,
+    has_virtual_timers: bool,
+    /// Whether the kernel has ever refused a packet of this side.
+    pub(super) has_refused_packets: Cell<bool>,
     state: RefCell<RecorderState>,
+    /// Notified when an answer starts to wait in virtual time.
+    delay_signal: Notify,
 }
 
 impl EffectRecorder {
-    pub(super) fn new(context: Rc<RunContext>, side: Side, purpose: Purpose) -> Self {
-        let (is_counted, answers_unowned_calls) =
-            (purpose == Purpose::Concurrent, purpose != Purpose::Exclusive(LANE_LOG_SUFFIX));
-        Self { side, context, is_counted, answers_unowned_calls, state: RefCell::default() }
+    pub(super) fn new(context: Rc<RunContext>, side: Side) -> Self {
+        let has_virtual_timers = context.run.spec.replay.virtual_clock;
+        Self {
+            side,
+            context,
+            is_counted: Cell::new(false),
+            has_virtual_timers,
+            has_refused_packets: Cell::default(),
+            state: RefCell::default(),
+            delay_signal: Notify::new(),
+        }
+    }
+
+    /// Makes the summary count what no request has. Call it for an executor that gets each request once.
+    pub fn start_counting(&self) {
+        self.is_counted.set(true);
     }
 
     pub fn open_request(&self, id: CaptureId, request: OpenRequest, is_exclusive: bool) {
         let mut state = self.state.borrow_mut();
         state.open_requests.insert(id, request);
         state.exclusive_request = is_exclusive.then_some(id);
-        state.kafka_activity.clear_messages();
-    }
-
-    /// Returns until when a Kafka producer may hold messages of the request that is executed alone,
-    /// although the sandbox was idle at `idle_at`.
-    pub fn get_flush_deadline(&self, idle_at: Instant) -> Option<Instant> {
-        self.state.borrow().kafka_activity.get_flush_deadline(idle_at)
-    }
-
-    pub fn get_kafka_activity(&self) -> KafkaActivity {
-        self.state.borrow().kafka_activity
     }
 
     /// Calls `action` with the open request `id`.
     pub fn use_request<T>(&self, id: CaptureId, action: impl FnOnce(&mut OpenRequest) -> T) -> T {
         action(self.state.borrow_mut().open_requests.entry(id).or_default())
+    }
+
+    /// Waits for up to [`IDLE_CHECK_DELAY`] while the side will probably respond to the open request `id` without a
+    /// timer. An idle check would find it busy.
+    pub async fn defer_idle_check(&self, id: CaptureId) {
+        if !self.use_request(id, |request| request.has_fired_timer || request.has_delayed_answer())
+        {
+            _ = tokio::time::timeout(IDLE_CHECK_DELAY, self.delay_signal.notified()).await;
+        }
     }
 
     /// Records that the side has responded to the open request `id`.
@@ -368,7 +431,7 @@ impl EffectRecorder {
         state.open_requests.remove(&id).unwrap_or_default()
     }
 
-    pub fn take_unowned_effects(&self) -> Vec<UnownedEffect> {
+    pub fn take_unowned_effects(&self) -> Vec<Effect> {
         let mut state = self.state.borrow_mut();
         state.unowned_write_bytes = 0;
         std::mem::take(&mut state.unowned_effects)
@@ -377,47 +440,33 @@ impl EffectRecorder {
     /// Describes the last call of no request that had no recording.
     pub(super) fn describe_unanswered_call(&self) -> Option<String> {
         let state = self.state.borrow();
-        let mut effects = state.unowned_effects.iter().map(|unowned| &unowned.effect);
+        let mut effects = state.unowned_effects.iter();
         let is_unanswered =
             |it: &&Effect| it.as_call().is_some_and(|it| it.answer == CallAnswer::Unanswered);
         list_targets(effects.rfind(is_unanswered)?).pop()
     }
 
-    /// Takes only the store writes among the unowned effects.
-    pub fn take_unowned_writes(&self) -> Vec<Effect> {
-        let state = &mut *self.state.borrow_mut();
-        state.unowned_write_bytes = 0;
-        let writes = state.unowned_effects.extract_if(.., |it| it.effect.as_write().is_some());
-        writes.map(|unowned| unowned.effect).collect()
-    }
-
-    /// Records a write to a store. It belongs to the request that is executed alone, unless a
-    /// background job has such writes. Returns whether a request has it.
-    pub(super) fn record_write(&self, mut write: StoreWrite) -> bool {
-        self.context.has_store_writes.set(true);
+    /// Records a write to a store. It belongs to the request that is executed alone.
+    pub(super) fn record_write(&self, mut write: StoreWrite) {
         self.context.count_cleared_sources(self.side, || write.list_false_fields());
         // Field names and the summary show the target.
         write.target = self.context.scrub_text(&write.target);
         let (state, byte_count) = (&mut *self.state.borrow_mut(), write.estimate_size());
         let effect = Effect::Write(write.into());
-        let is_background = self.context.routes.borrow().background_jobs.has_effect(&effect);
-        if let Some(owner) = state.get_owner(None).filter(|_| !is_background) {
-            owner.add_write(effect, byte_count);
-            return true;
+        if let Some(owner) = state.get_owner(None) {
+            return owner.add_write(effect, byte_count);
         }
         state.unowned_write_bytes += byte_count;
         if state.unowned_write_bytes <= MAX_WRITE_BYTES
             && state.unowned_effects.len() < MAX_UNOWNED_COUNT
         {
-            state.add_unowned_effect(effect, None, None);
-            return false;
+            return state.add_unowned_effect(effect);
         }
         for label in list_targets(&effect) {
             let (mut summary, kind) =
                 (self.context.summary.borrow_mut(), UncomparedKind::UnownedWrite);
-            summary.add_uncompared_effect(self.side, kind, &label, self.is_counted.into());
+            summary.add_uncompared_effect(self.side, kind, &label, self.is_counted.get().into());
         }
-        false
     }
 
     /// Returns how many of the kernel's `packet_count` refusals of `destination` are no effect yet.
@@ -432,23 +481,32 @@ impl EffectRecorder {
     }
 
     pub(super) fn handle_event(&self, event: InterceptorEvent) {
+        if let InterceptorEvent::EmailSent(email) = event {
+            self.record_write(build_email_write(email));
+            return;
+        }
         if let InterceptorEvent::Published { cluster, messages } = event {
             for message in messages {
-                if self.record_write(build_write(&cluster, message)) {
-                    self.state.borrow_mut().kafka_activity.record_message(Instant::now());
-                }
+                self.record_write(build_write(&cluster, message));
             }
             return;
         }
         let state = &mut *self.state.borrow_mut();
         match event {
             InterceptorEvent::Call(call) => self.answer_call(state, call),
+            InterceptorEvent::TelemetrySent(url) => {
+                let (mut summary, kind) =
+                    (self.context.summary.borrow_mut(), UncomparedKind::Telemetry);
+                summary.add_uncompared_effect(self.side, kind, &url, self.is_counted.get().into());
+            }
             InterceptorEvent::Refused(refusal) => self.record_refusal(state, refusal),
             InterceptorEvent::PacketRefused(destination) => {
-                state.add_refused_connection(self.context.scrub_text(&destination));
+                self.has_refused_packets.set(true);
+                let is_recorded =
+                    state.add_refused_connection(self.context.scrub_text(&destination));
                 let counts = &mut state.recorded_packet_counts;
                 if counts.len() < MAX_DESTINATION_COUNT || counts.contains_key(&destination) {
-                    *counts.entry(destination).or_default() += 1;
+                    *counts.entry(destination).or_default() += u64::from(is_recorded);
                 }
             }
             InterceptorEvent::BodyAwaited { context, .. } => {
@@ -462,15 +520,8 @@ impl EffectRecorder {
                     owner.mark_unexpired_timeout(recording_id, Instant::now());
                 }
             }
-            InterceptorEvent::KafkaConnected => {
-                state.kafka_activity.connected_at = Some(Instant::now())
-            }
-            InterceptorEvent::Stubbed { request, context: None }
-                if !is_safe_method(&request.method) =>
-            {
-                self.record_stub_write(state, build_stub_write(&request));
-            }
             InterceptorEvent::Stubbed { mut request, context } => {
+                mark_invalid_signature(&mut request, &self.context.get_service(self.side).config);
                 decode_call_body(&mut request);
                 let answer = match is_safe_method(&request.method) {
                     true => CallAnswer::Shared,
@@ -478,27 +529,16 @@ impl EffectRecorder {
                 };
                 let call = ObservedCall { request, answer };
                 self.context.count_cleared_sources(self.side, || call.list_false_fields());
-                state.add_shared_call(context, call);
+                state.add_shared_call(context, call, self.has_virtual_timers);
             }
-            InterceptorEvent::Published { .. } => {}
+            InterceptorEvent::KafkaConnected
+            | InterceptorEvent::Published { .. }
+            | InterceptorEvent::EmailSent(_) => {}
         }
     }
 
-    /// Records a write to a stub that has no context.
-    fn record_stub_write(&self, state: &mut RecorderState, write: Effect) {
-        let writes = &mut self.context.routes.borrow_mut().stub_writes;
-        writes.has_any = self.context.run.spec.control.is_some();
-        match state.get_owner(None).filter(|owner| !owner.has_been_idle) {
-            Some(owner) if owner.stub_writes.len() < MAX_EXTRA_EFFECT_COUNT => {
-                owner.stub_writes.push(write)
-            }
-            // The concurrent replay does not know when a side is idle.
-            None if !self.is_counted => writes.background_writes.add_effect(&write),
-            _ => {}
-        }
-    }
-
-    fn answer_call(&self, state: &mut RecorderState, call: PendingCall) {
+    fn answer_call(&self, state: &mut RecorderState, mut call: PendingCall) {
+        mark_invalid_signature(&mut call.request, &self.context.get_service(self.side).config);
         // An open call uses up no recording and is no effect, because the whole call follows.
         let (context, is_open) = (call.context, call.is_open);
         let Some((request, responder)) =
@@ -514,10 +554,8 @@ impl EffectRecorder {
                 || !self.context.has_correlated_calls.get()
                 || state.get_owner(context).is_some_and(|owner| owner.may_lack_context));
         let is_exclusive = state.exclusive_request.is_some();
-        let is_background =
-            context.is_none() && self.context.routes.borrow().background_jobs.has_call(&request);
-        let may_have_owner = !is_background && !state.open_requests.is_empty();
-        let mut owner = state.get_owner(context).filter(|_| !is_background);
+        let may_have_owner = !state.open_requests.is_empty();
+        let mut owner = state.get_owner(context);
         let index = owner.as_mut().and_then(|owner| owner.find_unused_index(&request));
         if index.is_none() {
             let time =
@@ -530,14 +568,34 @@ impl EffectRecorder {
                     .is_some_and(|owner| owner.has_own_recording(&recording.exchange.request))
                 && !(may_have_owner && self.is_route_withdrawn(&request, started_at))
             {
+                let responder = self.delay_shared_answer(owner.as_deref(), &recording, responder);
                 self.send_shared_recording(&recording, &request, responder);
-                let call = ObservedCall { request, answer: CallAnswer::Shared };
-                return state.add_shared_call(context.filter(|_| !is_open), call);
+                if !is_open {
+                    let call = ObservedCall { request, answer: CallAnswer::Shared };
+                    state.add_shared_call(context, call, self.has_virtual_timers);
+                }
+                return;
             }
+        }
+        // Production's job may have found other work, so only the other side's job is a reference.
+        let may_be_jobs =
+            index.is_none() && context.is_none() && self.context.has_correlated_calls.get();
+        if let Some(owner) = owner.as_mut().filter(|owner| may_be_jobs && owner.has_fired_timer) {
+            match owner.select_job_recording(&request, words, is_open) {
+                Some(recording) => {
+                    let responder = self.delay_shared_answer(Some(owner), &recording, responder);
+                    self.send_shared_recording(&recording, &request, responder);
+                }
+                None => responder.refuse(RefusalReason::NoRecording),
+            }
+            if !is_open {
+                owner.add_shared_call(ObservedCall { request, answer: CallAnswer::StubbedWrite });
+            }
+            return;
         }
         let Some(owner) = owner.filter(|_| index.is_some() || is_exclusive || !may_be_uncorrelated)
         else {
-            let recording = (may_be_uncorrelated && self.answers_unowned_calls)
+            let recording = may_be_uncorrelated
                 .then(|| self.select_recording(state, &request, words, is_open))
                 .flatten();
             if let Some(recording) = &recording {
@@ -548,11 +606,7 @@ impl EffectRecorder {
             }
             let answer =
                 recording.as_ref().map_or(CallAnswer::Unanswered, |_| CallAnswer::Recording(0));
-            return state.add_unowned_effect(
-                Effect::Call(ObservedCall { request, answer }),
-                recording,
-                context,
-            );
+            return state.add_unowned_effect(Effect::Call(ObservedCall { request, answer }));
         };
         let index = index
             .or_else(|| {
@@ -561,8 +615,13 @@ impl EffectRecorder {
             .or_else(|| owner.find_retried_index(&request));
         match index {
             Some(index) => {
-                owner.is_used[index] |= !is_open;
                 owner.feature_cache.remove(index);
+                let delay = self.has_virtual_timers.then(|| owner.start_delay(index));
+                let responder = responder.with_virtual_delay(delay);
+                if owner.has_delayed_answer() {
+                    self.delay_signal.notify_waiters();
+                }
+                owner.is_used[index] |= !is_open;
                 let (recording, identifiers) =
                     (&owner.recordings[index], owner.identifiers.borrow());
                 let comparator = &self.context.comparator;
@@ -572,8 +631,7 @@ impl EffectRecorder {
                     &recording.exchange,
                     &request,
                 );
-                let delay = owner.answer_delays.get(&index).copied();
-                self.send_answer(recording, outcome, responder.with_delay(delay));
+                self.send_answer(recording, outcome, responder);
             }
             None => responder.refuse(RefusalReason::NoRecording),
         }
@@ -604,7 +662,7 @@ impl EffectRecorder {
             (self.context.replay_position.get(), self.context.run.spec.replay.call_window);
         let search = RecordingSearch {
             window: position - call_window..=position + call_window,
-            in_flight: position - self.context.run.spec.replay.reorder_window..=position,
+            in_flight: position - USUAL_LATENCY..=position,
             request_values: Default::default(),
         };
         let (used, order) = &mut state.used_recordings;
@@ -622,6 +680,19 @@ impl EffectRecorder {
         Some(recording)
     }
 
+    /// Gives the answer production's latency if a response may be waiting for it. Any other call is a job's, and
+    /// its delay would shift the job's later runs.
+    fn delay_shared_answer(
+        &self,
+        owner: Option<&OpenRequest>,
+        recording: &Capture,
+        responder: CallResponder,
+    ) -> CallResponder {
+        let is_awaited =
+            self.has_virtual_timers && owner.is_some_and(|it| it.answered_at.is_none());
+        responder.with_virtual_delay(is_awaited.then(|| AnswerDelay::from_recording(recording)))
+    }
+
     fn send_shared_recording(&self, recording: &Capture, call: &Request, responder: CallResponder) {
         let mut outcome = recording.exchange.outcome.clone();
         if let Some(response) = outcome.received_response_mut() {
@@ -637,6 +708,11 @@ impl EffectRecorder {
         responder.answer(recording, outcome);
     }
 
+    /// Adds a refused attempt that is no request's effect to the summary.
+    pub fn count_refusal(&self, destination: &str) {
+        self.context.count_refusals(self.side, destination, self.is_counted.get().into());
+    }
+
     fn record_refusal(&self, state: &mut RecorderState, refusal: Refusal) {
         let destination = self.context.scrub_text(&refusal.destination);
         if refusal.reason != RefusalReason::UndeclaredDestination {
@@ -645,19 +721,19 @@ impl EffectRecorder {
         }
         if refusal.request.is_none() {
             // A connection pool opens spare connections. Any call on one is refused with its own request.
-            return match state.undeclared_origins.contains(&destination) {
-                true => {
-                    self.context.count_refusals(self.side, &destination, self.is_counted.into())
-                }
-                false => state.add_refused_connection(destination),
-            };
+            if state.undeclared_origins.contains(&destination)
+                || !state.add_refused_connection(destination.clone())
+            {
+                self.count_refusal(&destination);
+            }
+            return;
         }
         if state.undeclared_origins.len() < MAX_DESTINATION_COUNT {
             state.undeclared_origins.insert(destination.clone());
         }
         match state.get_owner(refusal.context) {
             Some(owner) => owner.add_effect(Effect::Refusal(destination)),
-            None => state.add_unowned_effect(Effect::Refusal(destination), None, None),
+            None => state.add_unowned_effect(Effect::Refusal(destination)),
         }
     }
 }
@@ -681,6 +757,26 @@ mod tests {
             latency: Default::default(),
             exchange: Exchange { request, outcome },
         }
+    }
+
+    #[test]
+    fn a_call_gets_its_own_recording_although_another_has_more_values_of_its_request() {
+        let build_request =
+            |query: &str| Request { target: format!("/?{query}"), ..Request::default() };
+        let build_call =
+            |query| build_recording(build_request(query), Outcome::Failure(Failure::Timeout));
+        let mut recordings = UncorrelatedRecordings::default();
+        let queries = ["entry=7001&order=4101", "entry=7002&order=4101&ticket=5101"];
+        for (index, query) in (0..).zip(queries) {
+            let mut recording = build_call(query);
+            recording.header.id = CaptureId([index; 16]);
+            recordings.add_recording(recording);
+        }
+        let request = build_call("order=4101&ticket=5101");
+        let search = RecordingSearch::for_request(&request, Duration::from_secs(5), Words::All);
+        let call = build_request("entry=7001&order=4101");
+        let selected = recordings.select_recording(&call, &search, Words::All, |_| true);
+        assert_eq!(selected.unwrap().exchange.request.target, call.target);
     }
 
     #[test]

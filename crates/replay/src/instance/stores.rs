@@ -10,24 +10,33 @@ use shadowtee_config::DatabaseConfig;
 use shadowtee_database::{MigrationEffect, Snapshot};
 use shadowtee_diff::Effect;
 use shadowtee_sandbox::{Sandbox, Service};
+use shadowtee_state::Branch;
 use shadowtee_verdict::{RunSummary, Side, UncomparedKind};
 
 use super::images::{ImageCell, Images};
 use super::launcher::Launcher;
-use super::store::{PostgresqlImage, PostgresqlStore, RedisImage, SavedWrites, Store, StoreError};
+use super::store::redis::RedisStore;
+use super::store::{PostgresqlImage, RedisImage, Store, StoreError, StoreImage};
 use crate::ReplayError;
 
 /// The default has no store.
 #[derive(Default)]
 pub(crate) struct Stores {
-    copies: Vec<Box<dyn Store>>,
-    _images: Vec<Arc<ImageCell>>,
+    copies: Vec<RedisStore>,
+    /// An executor's part of each state server.
+    pub branches: Vec<Branch>,
+    _images: Option<SideImages>,
 }
 
-impl Stores {
-    pub(super) async fn start(
+/// The image of each store after one side's migration. The worker keeps them while this exists.
+pub(crate) struct SideImages {
+    pub images: Vec<Arc<dyn StoreImage>>,
+    _cells: [Arc<ImageCell>; 2],
+}
+
+impl SideImages {
+    pub(super) async fn load(
         launcher: &Launcher<'_>,
-        sandbox: &Sandbox,
         config: &DatabaseConfig,
         generation: &Generation,
     ) -> Result<Self, ReplayError> {
@@ -51,15 +60,36 @@ impl Stores {
             let summary = &mut launcher.context.summary.borrow_mut();
             for effect in images.iter().flat_map(|image| image.migration_effects()) {
                 add_migration_effect(summary, launcher.side, effect);
+                launcher.context.local_inputs.iter().for_each(|it| it.record_reads(&[], true));
             }
         }
-        let startups = images
-            .iter()
+        Ok(Self { images: images.clone(), _cells: [migrated_cell.clone(), base_cell.clone()] })
+    }
+}
+
+impl Stores {
+    pub(super) async fn start(
+        launcher: &Launcher<'_>,
+        sandbox: &Sandbox,
+        config: &DatabaseConfig,
+        generation: &Generation,
+    ) -> Result<Self, ReplayError> {
+        let (host, run) = (&launcher.context.host, launcher.context.run.id);
+        let images = SideImages::load(launcher, config, generation).await?;
+        let branches =
+            try_join_all(launcher.state_servers.iter().map(|server| server.open_branch(sandbox)));
+        let branches = branches.await.map_err(|error| launcher.to_startup_error(&error))?;
+        let redis_images =
+            images.images.iter().filter_map(|it| (&**it as &dyn Any).downcast_ref::<RedisImage>());
+        let startups = redis_images
             .map(async |image| image.start_copy(sandbox, &host.allocate_overlay_directory()).await);
         // An image may be the cause, so the next attempt makes others.
         let result = try_join_all(startups).await;
         let result = result.inspect_err(|_| host.images.remove_generation(run, generation.id));
-        Ok(Self { copies: result.map_err(to_error)?, _images: vec![migrated_cell, base_cell] })
+        let copies = result.map_err(|error| launcher.to_startup_error(&error))?;
+        let stores = Self { copies, branches, _images: Some(images) };
+        stores.begin_startup().await.map_err(|error| launcher.to_startup_error(&error))?;
+        Ok(stores)
     }
 
     /// Adds the cleared booleans of every store to the context of `launcher`.
@@ -67,6 +97,18 @@ impl Stores {
         &self,
         launcher: &Launcher<'_>,
     ) -> Result<(), ReplayError> {
+        let mut masker = launcher.context.masker.clone();
+        for branch in &self.branches {
+            let rows = branch.list_false_values().await;
+            let rows = rows.map_err(|error| launcher.to_startup_error(&error))?;
+            let mut booleans = launcher.context.cleared_booleans.borrow_mut();
+            for row in rows {
+                masker
+                    .list_cleared_columns(row)
+                    .into_iter()
+                    .for_each(|it| booleans.add_column(it, row));
+            }
+        }
         for store in self.iter() {
             let paths = store.list_cleared_booleans(launcher.context.masker.clone()).await;
             for path in paths.map_err(|error| launcher.to_startup_error(&error))? {
@@ -77,29 +119,11 @@ impl Stores {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &dyn Store> {
-        self.copies.iter().map(|copy| &**copy)
+        self.copies.iter().map(|copy| copy as &dyn Store)
     }
 
-    pub fn list_databases(&self) -> impl Iterator<Item = &PostgresqlStore> {
-        self.iter().filter_map(|store| (store as &dyn Any).downcast_ref())
-    }
-
-    /// Returns the database whose later changes in production are logged.
-    pub fn find_followed_database(&self) -> Option<&PostgresqlStore> {
-        self.list_databases().find(|database| database.change_log().is_some())
-    }
-
-    /// Returns what `undo_writes` would undo in each store, except in the followed database.
-    pub fn save_unlogged_writes(&self) -> Vec<Option<SavedWrites>> {
-        let followed = self.find_followed_database();
-        let is_followed =
-            |store: &dyn Store| followed.is_some_and(|it| std::ptr::addr_eq(it, store));
-        self.iter().map(|store| (!is_followed(store)).then(|| store.save_writes())).collect()
-    }
-
-    /// Whether a write has been read since the baseline was set or restored.
-    pub fn has_writes(&self) -> bool {
-        self.iter().any(Store::has_writes)
+    pub fn list_redis_stores(&self) -> Vec<&RedisStore> {
+        self.copies.iter().collect()
     }
 
     /// Removes from the `effects` of one execution those that later ones include.
@@ -107,17 +131,8 @@ impl Stores {
         self.iter().for_each(|store| store.fold_effects(effects));
     }
 
-    /// Whether the last execution may have used a named store.
-    pub fn has_unlogged_access(&self) -> bool {
-        self.iter().any(Store::has_unlogged_access)
-    }
-
     pub fn is_over_quota(&self) -> bool {
         self.iter().any(Store::is_over_quota)
-    }
-
-    pub fn get_overlay_backend(&self) -> Option<String> {
-        self.list_databases().next().map(PostgresqlStore::get_overlay_backend)
     }
 }
 
@@ -132,8 +147,12 @@ async fn open_images(
     })?;
     for server in config.list_servers() {
         let mut image = PostgresqlImage::open(snapshot, &server[0], &work_directory).await?;
-        if server[0].name.is_none() {
-            image.setup_sql.clone_from(&launcher.context.input_changes.borrow().sql);
+        let sql = launcher.context.input_changes.borrow().sql.clone();
+        if server[0].name.is_none() && !sql.is_empty() {
+            let served = launcher.create_sandbox(false).await;
+            let served = served.map_err(|error| StoreError::Failed(error.to_string()))?;
+            let directory = launcher.context.host.allocate_overlay_directory();
+            image = image.apply_sql(&sql, &served.sandbox, &directory).await?;
         }
         images.push(Arc::new(image));
     }
@@ -149,7 +168,7 @@ async fn open_images(
 async fn migrate_images(launcher: &Launcher<'_>, images: &Images) -> Result<Images, ReplayError> {
     let to_error = |error: StoreError| launcher.to_startup_error(&error);
     let (host, started_at) = (&launcher.context.host, Instant::now());
-    let served = launcher.create_sandbox().await?;
+    let served = launcher.create_sandbox(false).await?;
     let startups = images.iter().map(async |image| {
         image.start_migration(&served.sandbox, &host.allocate_overlay_directory()).await
     });

@@ -1,16 +1,15 @@
-//! Starts requests as the scheduler allows, and rebuilds the sessions that predate this attempt.
+//! Starts requests as the scheduler allows.
 
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use shadowtee_capture::{DropReason, Timestamp};
-use shadowtee_diff::{Production, StoreWrite};
-use shadowtee_verdict::{Side, UncomparedKind};
+use shadowtee_diff::Production;
 
 use super::Partition;
 use super::settlement::Settlement;
 use crate::ReplayError;
-use crate::concurrent::Environment;
+use crate::engine::PendingGuard;
 use crate::intake::{CALL_RETENTION, RecordedRequest};
 use crate::scheduler::{Backlog, JobSize, Sequence, Step};
 use crate::session::Session;
@@ -24,11 +23,20 @@ pub(super) struct Job {
     pub request: RecordedRequest,
     pub session: Rc<Session>,
     pub is_first_of_session: bool,
-    /// The session's earlier requests, whose writes the overlay lacks.
+    /// The session's earlier requests, which this attempt has not executed.
     pub history: Vec<RecordedRequest>,
+    pub pending_guard: Option<PendingGuard>,
 }
 
 impl Job {
+    pub fn new(
+        request: RecordedRequest,
+        session: Rc<Session>,
+        history: Vec<RecordedRequest>,
+    ) -> Self {
+        Self { request, session, is_first_of_session: false, history, pending_guard: None }
+    }
+
     pub fn estimate_size(&self) -> JobSize {
         let requests = || self.history.iter().chain([&self.request]);
         let waiting = requests().map(RecordedRequest::byte_count).sum();
@@ -37,25 +45,14 @@ impl Job {
     }
 }
 
-/// The memory that an executed request holds, or why it was not executed.
-type ExecutionResult = Result<usize, DropReason>;
-
 impl Partition {
-    /// Executes one request at a time. A partition runs `concurrency` of these, and one more for each
-    /// slow request.
-    pub(super) async fn execute_requests(self: Rc<Self>) -> Result<(), ReplayError> {
+    /// Gives each request that the scheduler starts a task of its own.
+    pub(super) async fn start_requests(self: Rc<Self>) -> Result<(), ReplayError> {
         loop {
             let step = self.scheduler.borrow_mut().poll(Instant::now());
             match step {
                 Step::Start { sequence, job, is_bottleneck } => {
-                    if self.scheduler.borrow().has_ready_request() {
-                        self.dispatch_signal.notify_one();
-                    }
-                    let result = match self.find_drop_reason(&job, is_bottleneck) {
-                        Some(reason) => Err(reason),
-                        None => self.run_job(sequence, job).await?,
-                    };
-                    self.finish_job(sequence, result);
+                    self.context.spawn(self.clone().dispatch_job(sequence, job, is_bottleneck));
                 }
                 Step::WaitUntil(time) => {
                     _ = tokio::time::timeout_at(time.into(), self.dispatch_signal.notified()).await;
@@ -63,6 +60,35 @@ impl Partition {
                 Step::Wait => self.dispatch_signal.notified().await,
             }
         }
+    }
+
+    async fn dispatch_job(
+        self: Rc<Self>,
+        sequence: Sequence,
+        mut job: Job,
+        is_bottleneck: bool,
+    ) -> Result<(), ReplayError> {
+        self.lookahead.borrow_mut().remove_request(&job.request);
+        while let Some(successor) = job.session.successor.get().cloned() {
+            job.session = successor;
+        }
+        let result = match self.find_drop_reason(&job, is_bottleneck) {
+            Some(reason) => Err(reason),
+            None => {
+                let engine = self.generations.get_engine(&job.session).await;
+                let release = || {
+                    self.scheduler.borrow_mut().release_session(sequence);
+                    self.dispatch_signal.notify_one();
+                };
+                Box::pin(self.run_job(engine, job, release)).await?
+            }
+        };
+        let settlement = result.map_or_else(Settlement::Dropped, Settlement::Compared);
+        let byte_count = settlement.estimate_size();
+        self.activity.borrow_mut().record_settlement();
+        self.scheduler.borrow_mut().settle(sequence, settlement, byte_count);
+        self.dispatch_signal.notify_one();
+        Ok(())
     }
 
     /// Sheds the job's session if the run is too far behind.
@@ -80,58 +106,8 @@ impl Partition {
         job.session.drop_reason.get()
     }
 
-    fn finish_job(&self, sequence: Sequence, result: ExecutionResult) {
-        let mut scheduler = self.scheduler.borrow_mut();
-        scheduler.finish_execution(sequence, result.unwrap_or(0));
-        if let Err(reason) = result {
-            scheduler.settle(sequence, Settlement::Dropped(reason), 0);
-        }
-    }
-
-    /// Keeps a long poll from delaying other sessions.
-    fn exempt_if_slow(self: &Rc<Self>, sequence: Sequence, latency: Duration) {
-        let mut scheduler = self.scheduler.borrow_mut();
-        if scheduler.exempt_if_slow(sequence, latency) {
-            self.context.spawn(self.clone().execute_requests());
-        } else if scheduler.has_ready_request() {
-            self.dispatch_signal.notify_one();
-        }
-    }
-
-    async fn run_job(
-        self: &Rc<Self>,
-        sequence: Sequence,
-        job: Job,
-    ) -> Result<ExecutionResult, ReplayError> {
-        let Job { mut request, session, history, .. } = job;
-        let environment = self.generations.get_environment(&session).await;
-        for earlier in history {
-            // A request that cannot be sent now was not sent by the previous owner either, but a
-            // poison request may have written rows before it caused the failure.
-            if self.poison_detector.borrow().is_poison(earlier.record.header.id) {
-                session.drop_reason.set(Some(DropReason::OverlayLost));
-                return Ok(Err(DropReason::OverlayLost));
-            }
-            let production = self.context.decode_request(&earlier).ok();
-            _ = Box::pin(self.execute_request(&environment, &session, earlier, production, None))
-                .await?;
-        }
-        let mut production = self.context.decode_request(&request).ok();
-        if let Some(started_at) = production
-            .as_ref()
-            .and_then(|production| self.get_call_lookup_start(&request, production))
-        {
-            Box::pin(self.log.fetch_calls(std::slice::from_mut(&mut request), started_at)).await?;
-            production = self.context.decode_request(&request).ok();
-        }
-        if let Some(production) = &production {
-            self.exempt_if_slow(sequence, production.capture.latency);
-        }
-        self.execute_request(&environment, &session, request, production, Some(sequence)).await
-    }
-
     /// Returns when the request started, if the reader may have missed some of its calls.
-    fn get_call_lookup_start(
+    pub(super) fn get_call_lookup_start(
         &self,
         request: &RecordedRequest,
         production: &Production,
@@ -142,50 +118,5 @@ impl Partition {
             && started_at > self.initial_cursor
             && latency < CALL_RETENTION;
         (!has_all_calls).then_some(started_at)
-    }
-
-    /// Executes a request with the isolation that it needs. `production` is `None` if it cannot be decoded.
-    async fn execute_request(
-        &self,
-        environment: &Environment,
-        session: &Rc<Session>,
-        request: RecordedRequest,
-        production: Option<Production>,
-        sequence: Option<Sequence>,
-    ) -> Result<ExecutionResult, ReplayError> {
-        let (id, detector) = (request.record.header.id, &self.poison_detector);
-        let Some(production) = production.filter(|_| !detector.borrow().is_poison(id)) else {
-            session.has_gap.set(true);
-            if let Some(side @ Side::Candidate) = detector.borrow().get_crashing_side(id) {
-                let (kind, label) =
-                    (UncomparedKind::UnownedWrite, StoreWrite::from_crash().format_label());
-                self.context.summary.borrow_mut().add_uncompared_effect(side, kind, &label, 1);
-            }
-            return Ok(Err(DropReason::Unreplayable));
-        };
-        let runs_alone = detector.borrow().is_suspect(id);
-        let _guards = match runs_alone {
-            true => (None, Some(self.isolation_lock.write().await)),
-            false => (Some(self.isolation_lock.read().await), None),
-        };
-        if runs_alone {
-            let detection_time = detector.borrow().get_remaining_detection_time();
-            Box::pin(environment.check_health(detection_time)).await?;
-        }
-        // A request that only waits for a service is not the cause of its failure.
-        environment.wait_until_ready().await?;
-        detector.borrow_mut().record_start(id);
-        detector.borrow_mut().running_alone = runs_alone.then_some(id);
-        let initial_lag = self.lag_limit.borrow().get_least_lag();
-        let result =
-            environment.execute(request, production, session, sequence, initial_lag).await?;
-        if runs_alone {
-            let detection_time = detector.borrow().get_detection_time();
-            Box::pin(environment.check_health(detection_time)).await?;
-            detector.borrow_mut().running_alone = None;
-        }
-        detector.borrow_mut().record_end(id, session.has_unanswered_request.get());
-        session.has_gap.update(|has_gap| has_gap || result.is_err());
-        Ok(result)
     }
 }

@@ -1,17 +1,14 @@
 //! Replays one partition of a run: a slot range of one shard, under one epoch.
 
+mod activity;
 mod dispatch;
-mod lanes;
+mod jobs;
 mod poison;
-mod precedence;
 mod purge_margin;
 mod reader;
-mod runners;
-mod session_queue;
-mod session_replays;
+mod selection;
 mod settlement;
 mod supervisor;
-mod triage;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -22,22 +19,21 @@ use shadowtee_cluster::{
     Assignment, Generation, Pace, PartitionPhase, PartitionStatus, WithdrawnRoutes,
 };
 use shadowtee_log::{Commit, PartitionId, PartitionState};
-use tokio::sync::{Notify, RwLock, watch};
+use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
+use self::activity::Activity;
 use self::dispatch::Job;
-use self::lanes::Lanes;
 use self::poison::PoisonDetector;
-pub(crate) use self::runners::RunnerId;
-use self::session_replays::SessionReplays;
+pub(crate) use self::settlement::ComparedRequest;
 use self::settlement::Settlement;
 pub(crate) use self::supervisor::PartitionThread;
 use crate::ReplayError;
 use crate::context::RunContext;
+use crate::engine::{Lookahead, PendingRequests};
 use crate::generations::Generations;
-use crate::instance::Stores;
 use crate::run_log::RunLog;
-use crate::scheduler::{LagLimit, OrderGate, Scheduler, Sequence};
+use crate::scheduler::{LagLimit, OrderGate, Scheduler};
 use crate::session::Session;
 use crate::session_table::SessionTable;
 
@@ -52,6 +48,12 @@ const MAX_COMMIT_BYTES: usize = 4 << 20;
 const SWEEP_SESSION_COUNT: usize = 16_384;
 /// Uncorrelated recordings are kept this long after the requests that could use them.
 const SHARED_RECORDING_MARGIN: Duration = Duration::from_secs(5);
+
+/// Each request has its own state, so sessions need no order. This only bounds how much
+/// of production's history is in use.
+const REORDER_WINDOW: Duration = Duration::from_secs(30);
+/// How many requests can be waiting for an executor or a confirmation.
+const MAX_STARTED_COUNT: usize = 256;
 
 /// What can change while a partition is replayed.
 #[derive(Clone)]
@@ -82,11 +84,11 @@ struct Partition {
     generations: Generations,
     /// The generations that an earlier attempt could not get.
     lost_generations: Vec<GenerationId>,
-    lanes: Lanes,
-    session_replays: SessionReplays,
+    lookahead: RefCell<Lookahead>,
+    /// Those that have been admitted and not executed.
+    pending_requests: PendingRequests,
     poison_detector: Rc<RefCell<PoisonDetector>>,
-    /// Held for writing by a request that runs alone because it may be a poison request.
-    isolation_lock: RwLock<()>,
+    activity: RefCell<Activity>,
     dispatch_signal: Notify,
     buffer_signal: Notify,
 }
@@ -105,10 +107,12 @@ impl Partition {
             Pace::Maximum => None,
             Pace::Multiple(speed) => Some(speed),
         };
-        let gate = OrderGate::new(replay.reorder_window, speed);
-        let mut scheduler = Scheduler::new(state.cursor, replay.concurrency, gate);
+        let concurrency = if replay.concurrency == 1 { 1 } else { MAX_STARTED_COUNT };
+        let mut scheduler =
+            Scheduler::new(state.cursor, concurrency, OrderGate::new(REORDER_WINDOW, speed));
         scheduler.set_byte_limit(context.host.get_partition_buffer_bytes());
         let assignment = status.borrow().assignment;
+        context.slots.set(Some(assignment.slots));
         context.replay_position.set(state.cursor);
         context.remove_shared_recordings(state.cursor);
         Self {
@@ -124,10 +128,10 @@ impl Partition {
             sessions: RefCell::new(SessionTable::new(replay.into())),
             generations: Generations::new(context.clone()),
             lost_generations: Vec::new(),
-            lanes: Lanes::default(),
-            session_replays: SessionReplays::default(),
+            lookahead: RefCell::default(),
+            pending_requests: PendingRequests::default(),
             poison_detector,
-            isolation_lock: RwLock::new(()),
+            activity: RefCell::new(Activity::new(context.run.is_live)),
             dispatch_signal: Notify::new(),
             buffer_signal: Notify::new(),
             context,
@@ -145,12 +149,10 @@ impl Partition {
         self.log.load_context_free_recordings(&self.context, slot, self.initial_cursor).await?;
         let (first_session, _) = self.create_session(self.initial_cursor + Duration::from_nanos(1));
         self.context.spawn(self.clone().read_log());
-        self.generations.get_environment(&first_session).await;
+        self.generations.get_engine(&first_session).await;
         drop(first_session);
         self.status.send_modify(|status| status.phase = PartitionPhase::Replaying);
-        for _ in 0..self.context.run.spec.replay.concurrency {
-            self.context.spawn(self.clone().execute_requests());
-        }
+        self.context.spawn(self.clone().start_requests());
         self.context.spawn(self.clone().finalize_requests());
         self.commit_results().await
     }
@@ -170,32 +172,15 @@ impl Partition {
         (closed_timestamp + read_at.elapsed()).duration_since(ready_at)
     }
 
+    /// Clears the requests that no failure has followed, and wakes the reader and a dispatcher.
     async fn finalize_requests(self: Rc<Self>) -> Result<(), ReplayError> {
         loop {
             let ended_requests = self.poison_detector.borrow().get_ended(Instant::now());
             sleep(FINALIZE_INTERVAL).await;
-            let mut is_ready = true;
-            for environment in self.generations.get_ready_environments() {
-                is_ready &= environment.is_ready();
-                for screened in environment.close_requests().await? {
-                    self.route_screened(screened, environment.has_change_log());
-                }
-            }
-            self.add_lane_if_needed();
-            self.add_session_runners();
-            if is_ready {
-                self.poison_detector.borrow_mut().clear(&ended_requests);
-            }
+            self.poison_detector.borrow_mut().clear(&ended_requests);
             self.buffer_signal.notify_one();
             self.dispatch_signal.notify_one();
         }
-    }
-
-    /// Does nothing without a `sequence`, as for a request that only rebuilds its session's state.
-    fn settle_request(&self, sequence: Option<Sequence>, settlement: Settlement) {
-        let Some(sequence) = sequence else { return };
-        let byte_count = settlement.estimate_size();
-        self.scheduler.borrow_mut().settle(sequence, settlement, byte_count);
     }
 
     async fn commit_results(&self) -> Result<(), ReplayError> {
@@ -207,11 +192,10 @@ impl Partition {
                 self.last_timestamp.set(state.end.unwrap_or(Timestamp::MAX));
             }
             let last_timestamp = self.last_timestamp.get();
-            let environments = self.generations.get_ready_environments();
-            let owners = environments.into_iter().filter_map(|it| it.find_oldest_possible_owner());
-            let max_cursor = owners.fold(last_timestamp, |limit, timestamp| {
-                limit.min(timestamp - Duration::from_nanos(1)).max(previous_cursor)
-            });
+            // The last commit must have the result of every race check.
+            let is_checking =
+                self.generations.get_ready_engines().iter().any(|it| it.has_pending_race_checks());
+            let max_cursor = last_timestamp - Duration::from_nanos(is_checking.into());
             let (cursor, settlements) =
                 self.scheduler.borrow_mut().take_settled(max_cursor, MAX_COMMIT_BYTES);
             self.buffer_signal.notify_one();
@@ -223,19 +207,20 @@ impl Partition {
                 if cursor == last_timestamp
                     || collected_at.is_none_or(|time| time.elapsed() >= STATISTICS_INTERVAL)
                 {
-                    for environment in self.generations.get_ready_environments() {
-                        environment.collect_statistics().await?;
+                    for engine in self.generations.get_ready_engines() {
                         if cursor == last_timestamp {
-                            environment.flush_effects().await;
+                            engine.drain_timers(self.context.replay_position.get()).await?;
                         }
+                        engine.collect_statistics().await?;
                     }
                     collected_at = Some(Instant::now());
-                } else if !settlements.is_empty() {
-                    for environment in self.generations.get_ready_environments() {
-                        environment.count_service_traffic().await?;
-                    }
                 }
-                self.log.commit(&self.build_commit(previous_cursor, cursor, settlements)).await?;
+                for engine in self.generations.get_ready_engines() {
+                    engine.prepare_commit().await?;
+                }
+                let mut commit = self.build_commit(previous_cursor, cursor, settlements);
+                self.activity.borrow_mut().record_commit(&mut commit);
+                self.log.commit(&commit).await?;
                 (previous_cursor, committed_at) = (cursor, Instant::now());
             }
             if byte_count < MAX_COMMIT_BYTES / 4 {
@@ -253,18 +238,20 @@ impl Partition {
     ) -> Commit {
         let mut summary = self.context.summary.take();
         let mut verdicts = Vec::with_capacity(settlements.len());
-        let mut drops = DropCounts::default();
+        let (mut attachments, mut drops) = (Vec::new(), DropCounts::default());
         for settlement in settlements {
             match settlement {
                 Settlement::Compared(request) => {
                     request.add_to_summary(&mut summary);
+                    let id = request.comparison.verdict.capture_id;
+                    attachments.extend(request.attachment.map(|attachment| (id, attachment)));
                     verdicts.push(request.comparison.verdict);
                 }
                 Settlement::Dropped(reason) => drops.add(reason, 1),
             }
         }
         let (partition, epoch) = (self.get_id(), self.assignment.epoch);
-        Commit { partition, epoch, previous_cursor, cursor, verdicts, summary, drops }
+        Commit { partition, epoch, previous_cursor, cursor, verdicts, attachments, summary, drops }
     }
 
     async fn run_maintenance(self: Rc<Self>) -> Result<(), ReplayError> {
@@ -282,18 +269,18 @@ impl Partition {
                 |session| *session.generation < newest_generation,
             );
             self.generations.remove_drained();
-            let environments = self.generations.get_ready_environments();
             let oldest_usable = scheduler.settled_through() - call_window;
             self.context.remove_shared_recordings(oldest_usable - SHARED_RECORDING_MARGIN);
-            environments.iter().for_each(|environment| environment.run_maintenance());
-            let newest_stores =
-                || environments.last().into_iter().flat_map(|last| last.list_stores());
+            let engines = self.generations.get_ready_engines();
+            let (cursor, has_requests) =
+                (scheduler.settled_through(), self.pending_requests.has_requests());
+            engines.iter().for_each(|engine| engine.run_maintenance(cursor, has_requests));
             self.status.send_modify(|status| {
+                status.activity = self.activity.borrow_mut().build_status();
                 status.generations = self.generations.get_generation_ids();
-                status.overlay_backend = newest_stores().find_map(Stores::get_overlay_backend);
-                status.is_over_quota = newest_stores().any(Stores::is_over_quota)
-                    || newest_generation
-                        .is_some_and(|id| self.lanes.over_quota_generation.get() == Some(id));
+                engines.last().inspect(|engine| engine.update_status(status));
+                status.is_over_quota =
+                    engines.last().is_some_and(|engine| engine.is_over_quota.get());
             });
         }
     }

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use shadowtee_capture::CaptureId;
+use shadowtee_capture::{CaptureId, Timestamp};
 use shadowtee_verdict::Side;
 
 use crate::ReplayError;
@@ -33,6 +33,8 @@ pub(super) struct PoisonDetector {
     suspects: BTreeSet<CaptureId>,
     /// The suspects that have run alone in this attempt, each with the time of its end.
     isolated: Vec<(CaptureId, Instant)>,
+    /// The timestamp of the newest request that has started, and its value at the last failure.
+    last_started_at: [Timestamp; 2],
     pub running_alone: Option<CaptureId>,
     /// Each with the side whose service did not start again after it, if that was the failure.
     poison_requests: HashMap<CaptureId, Option<Side>>,
@@ -58,6 +60,19 @@ impl PoisonDetector {
         self.unchecked.insert(id, None);
     }
 
+    pub fn record_timestamp(&mut self, timestamp: Timestamp) {
+        self.last_started_at[0] = self.last_started_at[0].max(timestamp);
+    }
+
+    /// Returns a timestamp that no suspect exceeds, if there is one.
+    pub fn get_last_suspect_time(&self) -> Option<Timestamp> {
+        (!self.suspects.is_empty()).then_some(self.last_started_at[1])
+    }
+
+    pub fn list_poison_requests(&self) -> Vec<CaptureId> {
+        self.poison_requests.keys().copied().collect()
+    }
+
     /// Returns how long a failure can still be that of a request which has not run alone.
     pub fn get_remaining_detection_time(&self) -> Duration {
         let is_isolated = |id: &CaptureId| self.isolated.iter().any(|entry| entry.0 == *id);
@@ -67,10 +82,8 @@ impl PoisonDetector {
         }
     }
 
-    /// A request that `has_failed` stays unchecked until the end of its service's process must be known.
-    pub fn record_end(&mut self, id: CaptureId, has_failed: bool) {
-        let delay = if has_failed { SLOW_DETECTION_TIME } else { Duration::ZERO };
-        self.unchecked.insert(id, Some(Instant::now() + delay));
+    pub fn record_end(&mut self, id: CaptureId) {
+        self.unchecked.insert(id, Some(Instant::now()));
         self.isolated.extend(self.suspects.take(&id).map(|id| (id, Instant::now())));
     }
 
@@ -95,6 +108,7 @@ impl PoisonDetector {
         let (unchecked, running_alone) =
             (std::mem::take(&mut self.unchecked), self.running_alone.take());
         let isolated = std::mem::take(&mut self.isolated);
+        self.last_started_at[1] = self.last_started_at[0];
         if !error.is_environment_failure() {
             return false;
         }
@@ -144,7 +158,7 @@ mod tests {
         for attempt_count in 1..=3 {
             detector.begin_attempt(attempt_count);
             detector.record_start(ids[0]);
-            detector.record_end(ids[0], false);
+            detector.record_end(ids[0]);
             detector.record_start(ids[1]);
             detector.running_alone = detector.is_suspect(ids[1]).then_some(ids[1]);
             assert!(!detector.end_attempt(&ReplayError::Panicked));
@@ -163,7 +177,7 @@ mod tests {
         for attempt_count in 1..=4 {
             detector.begin_attempt(attempt_count);
             detector.record_start(id);
-            detector.record_end(id, false);
+            detector.record_end(id);
             let checked = detector.get_ended(Instant::now() + Duration::from_millis(600));
             detector.clear(&checked);
             detector.end_attempt(&ReplayError::Panicked);

@@ -49,8 +49,16 @@ impl PurgeMargin {
             let mut drops = DropCounts::default();
             drops.add(DropReason::RetentionExpired, requests.count() as u64);
             let (verdicts, summary) = (Vec::new(), RunSummary::default());
-            let commit =
-                Commit { partition, epoch, previous_cursor, cursor, verdicts, summary, drops };
+            let commit = Commit {
+                partition,
+                epoch,
+                previous_cursor,
+                cursor,
+                verdicts,
+                attachments: Vec::new(),
+                summary,
+                drops,
+            };
             match log.commit(&commit).await {
                 Ok(()) if cursor < chunk.closed => previous_cursor = cursor,
                 Ok(()) | Err(ReplayError::CursorMoved(_)) => break,

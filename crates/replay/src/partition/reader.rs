@@ -13,6 +13,7 @@ use crate::gaps::{Continuity, GapTable};
 use crate::generations::select_generation;
 use crate::history::{MAX_LATENCY, SessionHistory, fetch_histories};
 use crate::intake::{Intake, RecordedRequest};
+use crate::rotation::SessionAliases;
 use crate::run_log::retry_call;
 use crate::session::Session;
 use crate::session_table::{Continuation, SessionLimits};
@@ -22,10 +23,12 @@ const MAX_CAUGHT_UP_LAG: Duration = Duration::from_secs(30);
 
 impl Partition {
     pub(super) async fn read_log(self: Rc<Self>) -> Result<(), ReplayError> {
+        let selection = self.fetch_selection().await?;
         let mut reader = self.log.create_reader(self.assignment.slots, self.initial_cursor);
         let replay = &self.context.run.spec.replay;
         let mut intake = Intake::new(replay.call_window, self.context.host.max_clock_error * 2);
         let mut gaps = GapTable::new(replay.idle_timeout);
+        let mut aliases = SessionAliases::new(replay.idle_timeout);
         while intake.released_through() < self.last_timestamp.get() {
             let get_queued_bytes =
                 || self.context.uncorrelated_recordings.borrow().queued_byte_count();
@@ -42,6 +45,9 @@ impl Partition {
                 if matches!(record.header.kind, CaptureKind::Call { .. }) {
                     self.context.has_correlated_calls.set(true);
                 }
+                if let Some(request) = RecordedRequest::from_record(record.clone()) {
+                    self.lookahead.borrow_mut().add_request(request);
+                }
                 match record.header.kind {
                     CaptureKind::Inbound { .. } | CaptureKind::Call { .. } => {
                         intake.add_record(record)
@@ -53,10 +59,16 @@ impl Partition {
             }
             let mut requests = intake.release_requests(chunk.through);
             requests.retain(|request| request.timestamp() <= self.last_timestamp.get());
-            let mut histories = self.fetch_histories(&requests).await?;
-            for request in requests {
-                self.admit_request(request, &mut histories, &mut gaps).await?;
+            let mut histories = self.fetch_histories(&requests, &aliases).await?;
+            for mut request in requests {
+                let history = histories.remove(&request.session).unwrap_or_default();
+                aliases.join_request(&mut request, &history);
+                let is_selected = selection.as_ref().is_none_or(|it| it.contains(&request.session));
+                self.admit_request(request, history, &mut gaps, is_selected).await?;
             }
+            let upcoming_time =
+                intake.get_next_time().filter(|&it| it <= self.last_timestamp.get());
+            self.pending_requests.set_upcoming_time(upcoming_time);
             gaps.advance(intake.released_through());
             self.scheduler.borrow_mut().set_admitted_through(intake.released_through());
             self.dispatch_signal.notify_one();
@@ -64,16 +76,16 @@ impl Partition {
         Ok(())
     }
 
-    /// Returns the earlier requests of the sessions that may have begun before the initial cursor.
+    /// Returns the earlier requests of the sessions that may have begun before the initial cursor, or
+    /// with another cookie.
     async fn fetch_histories(
         &self,
         requests: &[RecordedRequest],
+        aliases: &SessionAliases,
     ) -> Result<HashMap<SessionId, SessionHistory>, ReplayError> {
-        let idle_timeout = self.context.run.spec.replay.idle_timeout;
         let mut seen_sessions = HashSet::default();
         let first_requests: Vec<_> = (requests.iter())
-            .take_while(|request| request.timestamp() <= self.initial_cursor + idle_timeout)
-            .filter(|request| !self.sessions.borrow().contains(request.session))
+            .filter(|request| !self.sessions.borrow().contains(aliases.get_session(request)))
             .filter(|request| !self.context.is_keyless(request))
             .filter(|request| seen_sessions.insert(request.session))
             .collect();
@@ -84,23 +96,27 @@ impl Partition {
     async fn admit_request(
         &self,
         mut request: RecordedRequest,
-        histories: &mut HashMap<SessionId, SessionHistory>,
+        mut history: SessionHistory,
         gaps: &mut GapTable,
+        is_selected: bool,
     ) -> Result<(), ReplayError> {
         gaps.mark_request(&mut request);
         if request.continuity != Continuity::default() && self.context.is_keyless(&request) {
             request.continuity = Continuity::default();
         }
         let (id, timestamp) = (request.session, request.timestamp());
+        let last_seen_at = self.sessions.borrow().get_last_seen_at(id);
         let continuation = self.sessions.borrow_mut().continue_session(id, timestamp);
         let mut job = match continuation {
             Continuation::SameSession(session) => {
-                Job { request, session, is_first_of_session: false, history: Vec::new() }
+                // Between two rotations of its cookie, the session may have been in another partition.
+                history.requests.retain(|earlier| Some(earlier.timestamp()) > last_seen_at);
+                request.continuity.last_gap_at =
+                    request.continuity.last_gap_at.max(history.last_gap_at);
+                Job::new(request, session, history.requests)
             }
             Continuation::Rollover(previous) => Box::pin(self.roll_over(request, previous)).await?,
-            Continuation::NewSession => {
-                self.begin_session(request, histories.remove(&id).unwrap_or_default())
-            }
+            Continuation::NewSession => self.begin_session(request, history),
         };
         if let Some(oldest) = job.history.first() {
             let after = oldest.timestamp() - self.context.run.spec.replay.idle_timeout;
@@ -108,33 +124,33 @@ impl Partition {
             *last_gap_at =
                 gaps.find_untraced_gap(after, timestamp).unwrap_or_default().max(*last_gap_at);
         }
+        if !is_selected {
+            job.session.drop_reason.set(Some(DropReason::NotSelected));
+        }
+        job.pending_guard = Some(self.pending_requests.add_request(&job.request.record.header));
         self.scheduler.borrow_mut().admit(timestamp, id, job.estimate_size(), job);
         Ok(())
     }
 
     fn begin_session(&self, request: RecordedRequest, history: SessionHistory) -> Job {
-        let SessionHistory { started_at, requests: mut history, missing_through, last_gap_at } =
+        let SessionHistory { started_at, requests: history, missing_through, last_gap_at, .. } =
             history;
         let is_first_of_session = started_at.is_none();
         let started_at = started_at.unwrap_or(request.timestamp());
         let first = history.iter().find(|first| first.timestamp() == started_at);
         let (session, snapshot_timestamp) =
             self.create_session(self.get_earliest_write(first.unwrap_or(&request)));
-        // The snapshot already has the writes of the requests that precede it.
-        history.retain(|request| request.timestamp() > snapshot_timestamp);
         session.has_gap.set(last_gap_at > snapshot_timestamp);
         if missing_through > snapshot_timestamp {
             session.has_gap.set(true);
-            if missing_through > self.context.run.start {
-                session.drop_reason.set(Some(DropReason::OverlayLost));
-            }
         }
+        session.has_purged_requests.set(missing_through > self.context.run.start);
         let session = Rc::new(session);
         if !self.context.is_keyless(&request) {
             let mut sessions = self.sessions.borrow_mut();
             sessions.insert(request.session, started_at, request.timestamp(), session.clone());
         }
-        Job { request, session, is_first_of_session, history }
+        Job { is_first_of_session, ..Job::new(request, session, history) }
     }
 
     /// Begins the successor of a session that has reached `max_age`. Its client may be in the middle
@@ -156,13 +172,12 @@ impl Partition {
             let earlier = histories.into_values().next().unwrap_or_default();
             session.has_gap.set(earlier.last_gap_at > snapshot_timestamp);
             history = earlier.requests;
-            history.retain(|request| request.timestamp() > snapshot_timestamp);
         }
         let was_dropped = previous.as_ref().is_some_and(|old| old.drop_reason.get().is_some());
         session.has_gap.update(|has_gap| has_gap || was_dropped);
         let session = previous.filter(|_| !was_dropped).unwrap_or_else(|| Rc::new(session));
         self.sessions.borrow_mut().insert(request.session, timestamp, timestamp, session.clone());
-        Ok(Job { request, session, is_first_of_session: false, history })
+        Ok(Job::new(request, session, history))
     }
 
     /// Returns a time before all that `request` wrote. A generation that was cut while it was in flight may

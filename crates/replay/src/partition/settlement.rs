@@ -1,7 +1,7 @@
 //! What becomes of one inbound capture.
 
 use shadowtee_capture::DropReason;
-use shadowtee_verdict::{Comparison, RunSummary, Side};
+use shadowtee_verdict::{Comparison, RunSummary, Side, VerdictKind};
 
 /// Estimates of the memory of a short string in a list, and of a request's evidence.
 const ITEM_SIZE: usize = 80;
@@ -22,16 +22,23 @@ impl Settlement {
             + 1;
         size_of::<ComparedRequest>()
             + item_count * ITEM_SIZE
+            + request.attachment.as_ref().map_or(0, Vec::len)
             + comparison.evidence.as_ref().map_or(0, |_| EVIDENCE_SIZE)
     }
 }
 
-pub(super) struct ComparedRequest {
+pub(crate) struct ComparedRequest {
     pub comparison: Comparison,
     pub refusals: Vec<(Side, String)>,
+    /// What is committed with the verdict for the partition's next owner.
+    pub attachment: Option<Vec<u8>>,
 }
 
 impl ComparedRequest {
+    pub fn is_inconclusive(&self) -> bool {
+        matches!(self.comparison.verdict.kind, VerdictKind::Inconclusive(_))
+    }
+
     pub fn add_to_summary(&self, summary: &mut RunSummary) {
         summary.add(&self.comparison);
         let verdict = &self.comparison.verdict;

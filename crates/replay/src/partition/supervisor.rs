@@ -41,7 +41,9 @@ impl PartitionThread {
             phase: PartitionPhase::Starting,
             generations: Vec::new(),
             overlay_backend: None,
+            private_database_cause: None,
             is_over_quota: false,
+            activity: Default::default(),
         });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let supervisor = Supervisor { host, run, plan: plan_receiver, status: status_sender };
@@ -115,7 +117,7 @@ impl Supervisor {
         let poison_detector = Rc::new(RefCell::new(PoisonDetector::default()));
         let (mut last_cursor, mut attempt_count) = (None, 0);
         let (id, mut purge_margin) = (PartitionId { run, slots }, PurgeMargin::default());
-        let mut lost_generations = Vec::new();
+        let (mut lost_generations, mut overtaken_context) = (Vec::new(), None::<Rc<RunContext>>);
         loop {
             let state = log.fetch_partition(id).await?;
             if state.epoch > epoch {
@@ -130,6 +132,8 @@ impl Supervisor {
             tracing::info!("replaying from {}", state.cursor);
             let name = format!("run-{run}-slot-{}", slots.start);
             let context = RunContext::create(self.host.clone(), self.run.clone(), &name, false)?;
+            // It has kept the measurements, which could take longer than retention allows in every attempt.
+            drop(overtaken_context.take());
             let (plan, status) = (self.plan.clone(), self.status.clone());
             let partition = Partition::new(
                 context.clone(),
@@ -163,6 +167,7 @@ impl Supervisor {
             self.status.send_modify(|status| status.phase = PartitionPhase::Starting);
             drop(tasks);
             if let ReplayError::CursorMoved(_) = error {
+                overtaken_context = Some(context);
                 let state = log.fetch_partition(id).await?;
                 // Otherwise the run's end has moved, or a commit of the previous attempt was in flight.
                 if log.is_purged(slots, state.cursor).await? {

@@ -1,7 +1,7 @@
 //! Decides which request starts next, and how far the cursor may advance.
 //!
-//! A request is admitted, started, executed (its session may proceed) and settled (it has a
-//! result). The scheduler does no I/O and reads no clock.
+//! A request is admitted, started, released (its session may proceed) and settled (it has a result).
+//! The scheduler does no I/O and reads no clock.
 
 mod order;
 mod shedding;
@@ -22,10 +22,6 @@ pub(crate) use self::shedding::{Backlog, LagLimit};
 const MAX_TRAILING_TIME: Duration = Duration::from_secs(2);
 /// A shorter queue can fill the buffer by the size of its requests alone.
 const MIN_BOTTLENECK_QUEUE_LENGTH: usize = 16;
-/// A request that took production this long probably waits, as a long poll does.
-const MIN_SLOW_LATENCY: Duration = Duration::from_secs(2);
-/// This multiple of `concurrency` such requests can execute beside the others.
-const SLOW_CONCURRENCY_FACTOR: usize = 32;
 const MIN_ENTRY_CAPACITY: usize = 1024;
 
 /// The index of a request among those that one scheduler has admitted.
@@ -42,21 +38,20 @@ enum Stage<Job, Outcome> {
     /// The job, and the memory that it needs while it executes.
     Waiting(Job, usize),
     Executing,
-    Executed,
+    /// Its session has continued, and its result waits for later requests.
+    Released,
     Settled(Outcome),
 }
 
 impl<Job, Outcome> Stage<Job, Outcome> {
     const WAITING_INDEX: usize = 0;
     const EXECUTING_INDEX: usize = 1;
-    const EXECUTED_INDEX: usize = 2;
 
     fn index(&self) -> usize {
         match self {
             Self::Waiting(..) => Self::WAITING_INDEX,
-            Self::Executing => Self::EXECUTING_INDEX,
-            Self::Executed => Self::EXECUTED_INDEX,
-            Self::Settled(_) => 3,
+            Self::Executing | Self::Released => Self::EXECUTING_INDEX,
+            Self::Settled(_) => 2,
         }
     }
 }
@@ -66,8 +61,6 @@ struct Entry<Job, Outcome> {
     session: SessionId,
     next_in_session: Option<Sequence>,
     byte_count: usize,
-    /// Whether it executes without counting toward `concurrency`.
-    is_slow: bool,
     stage: Stage<Job, Outcome>,
 }
 
@@ -80,7 +73,7 @@ struct SessionQueue {
 /// What the driver does next.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Step<Job> {
-    /// Execute this job, then call `finish_execution`. `is_bottleneck` tells whether its session,
+    /// Execute this job, then call `settle`. `is_bottleneck` tells whether its session,
     /// which runs serially, is too slow for its own traffic and holds the others back.
     Start { sequence: Sequence, job: Job, is_bottleneck: bool },
     /// Poll again at this time, or after any other change.
@@ -100,15 +93,12 @@ pub(crate) struct Scheduler<Job, Outcome> {
     session_queues: HashMap<SessionId, SessionQueue>,
     unexecuted_count: usize,
     oldest_unexecuted: Sequence,
-    /// The executing requests, without the slow ones.
     executing_count: usize,
-    slow_count: usize,
-    peak_slow_count: usize,
     newest_started: Timestamp,
     admitted_through: Timestamp,
     byte_limit: usize,
     /// The memory of the requests at each stage, indexed by [`Stage::index`].
-    byte_counts: [usize; 4],
+    byte_counts: [usize; 3],
 }
 
 impl<Job, Outcome> Scheduler<Job, Outcome> {
@@ -126,12 +116,10 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
             unexecuted_count: 0,
             oldest_unexecuted: 0,
             executing_count: 0,
-            slow_count: 0,
-            peak_slow_count: 0,
             newest_started: cursor,
             admitted_through: cursor,
             byte_limit: usize::MAX,
-            byte_counts: [0; 4],
+            byte_counts: [0; 3],
         }
     }
 
@@ -168,7 +156,6 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
             session,
             next_in_session: None,
             byte_count,
-            is_slow: false,
             stage,
         });
     }
@@ -178,16 +165,10 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
         self.admitted_through = self.admitted_through.max(timestamp);
     }
 
-    /// Whether some request waits for nothing but a start.
-    pub fn has_ready_request(&self) -> bool {
-        !self.ready.is_empty()
-    }
-
     /// Starts the oldest request that may start at `now`.
     pub fn poll(&mut self, now: Instant) -> Step<Job> {
-        // Started requests settle without any other's help, so waiting for them cannot deadlock.
-        let started_byte_count = self.byte_counts[Stage::<Job, Outcome>::EXECUTING_INDEX]
-            + self.byte_counts[Stage::<Job, Outcome>::EXECUTED_INDEX];
+        // Started requests settle even if no other starts, so waiting for them cannot deadlock.
+        let started_byte_count = self.byte_counts[Stage::<Job, Outcome>::EXECUTING_INDEX];
         let has_room = self.executing_count < self.concurrency
             && started_byte_count <= self.byte_limit / 4 * 3;
         let Some(&Reverse(sequence)) = self.ready.peek().filter(|_| has_room) else {
@@ -212,24 +193,6 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
         Step::Start { sequence, job, is_bottleneck }
     }
 
-    /// Lets another request start beside the executing request `sequence`, if production's `latency`
-    /// for it was high. Returns whether more requests can now execute at once than ever before.
-    /// A serial replay stays serial.
-    pub fn exempt_if_slow(&mut self, sequence: Sequence, latency: Duration) -> bool {
-        if latency < MIN_SLOW_LATENCY
-            || self.concurrency == 1
-            || self.slow_count == self.concurrency * SLOW_CONCURRENCY_FACTOR
-        {
-            return false;
-        }
-        self.get_entry_mut(sequence).is_slow = true;
-        self.executing_count -= 1;
-        self.slow_count += 1;
-        let is_peak = self.slow_count > self.peak_slow_count;
-        self.peak_slow_count += usize::from(is_peak);
-        is_peak
-    }
-
     /// Whether the reader waits for a few sessions' queues, and this request's is a long one of
     /// them. The other sessions then cannot get far enough ahead to show that it trails.
     fn is_filling_buffer(&mut self, sequence: Sequence) -> bool {
@@ -247,10 +210,19 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
         self.byte_limit / 8
     }
 
-    /// Lets the request's session proceed. The request holds `byte_count` bytes until it settles.
-    pub fn finish_execution(&mut self, sequence: Sequence, byte_count: usize) {
-        self.replace_stage(sequence, Stage::Executed, byte_count);
+    /// Stores the result of a started request, which holds `byte_count` bytes, and lets its session proceed.
+    pub fn settle(&mut self, sequence: Sequence, outcome: Outcome, byte_count: usize) {
+        self.release_session(sequence);
+        self.replace_stage(sequence, Stage::Settled(outcome), byte_count);
+    }
+
+    /// Lets the session of a started request proceed, unless it has.
+    pub fn release_session(&mut self, sequence: Sequence) {
         let entry = self.get_entry_mut(sequence);
+        if !matches!(entry.stage, Stage::Executing) {
+            return;
+        }
+        entry.stage = Stage::Released;
         let (session, next_in_session) = (entry.session, entry.next_in_session);
         match next_in_session {
             Some(next) => {
@@ -260,21 +232,13 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
             None => _ = self.session_queues.remove(&session),
         }
         self.unexecuted_count -= 1;
-        match self.get_entry_mut(sequence).is_slow {
-            true => self.slow_count -= 1,
-            false => self.executing_count -= 1,
-        }
+        self.executing_count -= 1;
         let start_index = (self.oldest_unexecuted - self.first_sequence) as usize;
         let executed_entries = self
             .entries
             .range(start_index..)
-            .take_while(|entry| matches!(entry.stage, Stage::Executed | Stage::Settled(_)));
+            .take_while(|entry| matches!(entry.stage, Stage::Released | Stage::Settled(_)));
         self.oldest_unexecuted += executed_entries.count() as Sequence;
-    }
-
-    /// Stores the result of an executed request, which holds `byte_count` bytes.
-    pub fn settle(&mut self, sequence: Sequence, outcome: Outcome, byte_count: usize) {
-        self.replace_stage(sequence, Stage::Settled(outcome), byte_count);
     }
 
     /// Removes the oldest results, about `max_byte_count` bytes of them at most, and returns them

@@ -23,11 +23,6 @@ impl LagLimit {
         Self { max_lag, initial_lag: Duration::MAX }
     }
 
-    /// Returns the least lag that a request has had. The run began with that much.
-    pub fn get_least_lag(&self) -> Duration {
-        self.initial_lag
-    }
-
     /// Whether to shed the request and the rest of its session.
     ///
     /// A bottleneck is shed before it costs any other session. New sessions are next, so that the

@@ -41,31 +41,10 @@ fn runs_one_request_per_session_and_sessions_concurrently() {
     let now = Instant::now();
     let mut scheduler = build_scheduler(2, None, &[(1, 1), (2, 1), (3, 2), (4, 3)]);
     assert_eq!(start_all(&mut scheduler, now), [0, 2]);
-    scheduler.finish_execution(0, 0);
+    scheduler.settle(0, 0, 0);
     assert_eq!(start_all(&mut scheduler, now), [1]);
-    scheduler.finish_execution(2, 0);
+    scheduler.settle(2, 2, 0);
     assert_eq!(start_all(&mut scheduler, now), [3]);
-}
-
-#[test]
-fn a_bounded_number_of_slow_requests_execute_beside_the_others() {
-    let now = Instant::now();
-    let requests = Vec::from_iter((0..100).map(|session| (1, session)));
-    for (concurrency, latency, expected_count) in [
-        (2, MIN_SLOW_LATENCY, 2 + 2 * SLOW_CONCURRENCY_FACTOR),
-        (2, MIN_SLOW_LATENCY / 2, 2),
-        (1, MIN_SLOW_LATENCY, 1),
-    ] {
-        let mut scheduler = build_scheduler(concurrency, None, &requests);
-        let (mut started_count, mut executor_count) = (0, concurrency);
-        while let Step::Start { sequence, .. } = scheduler.poll(now) {
-            started_count += 1;
-            executor_count += usize::from(scheduler.exempt_if_slow(sequence, latency));
-        }
-        assert_eq!([started_count, executor_count], [expected_count; 2]);
-        (0..started_count).for_each(|index| scheduler.finish_execution(index as Sequence, 0));
-        assert_eq!(start_all(&mut scheduler, now).len(), concurrency);
-    }
 }
 
 #[test]
@@ -73,7 +52,7 @@ fn a_request_waits_for_those_that_precede_it_by_more_than_the_reorder_window() {
     let now = Instant::now();
     let mut scheduler = build_scheduler(8, None, &[(1000, 1), (1100, 2), (1150, 3)]);
     assert_eq!(start_all(&mut scheduler, now), [0, 1]);
-    scheduler.finish_execution(0, 0);
+    scheduler.settle(0, 0, 0);
     assert_eq!(start_all(&mut scheduler, now), [2]);
 }
 
@@ -92,7 +71,7 @@ fn a_paced_replay_divides_the_recorded_intervals_by_the_speed() {
     let now = Instant::now();
     let mut scheduler = build_scheduler(8, Some(4.0), &[(1000, 1), (3000, 2)]);
     assert_eq!(start_all(&mut scheduler, now), [0]);
-    scheduler.finish_execution(0, 0);
+    scheduler.settle(0, 0, 0);
     assert_eq!(scheduler.poll(now), Step::WaitUntil(now + Duration::from_millis(500)));
     assert_eq!(start_all(&mut scheduler, now + Duration::from_millis(500)), [1]);
 }
@@ -100,9 +79,7 @@ fn a_paced_replay_divides_the_recorded_intervals_by_the_speed() {
 #[test]
 fn the_cursor_never_separates_requests_with_equal_timestamps() {
     let mut scheduler = build_scheduler(8, None, &[(1, 1), (2, 2), (2, 3)]);
-    for sequence in start_all(&mut scheduler, Instant::now()) {
-        scheduler.finish_execution(sequence, 0);
-    }
+    assert_eq!(start_all(&mut scheduler, Instant::now()), [0, 1, 2]);
     scheduler.settle(0, 0, 0);
     scheduler.settle(1, 1, 0);
     assert_eq!(
@@ -120,9 +97,6 @@ fn memory_blocks_admission_and_starts_until_results_are_taken() {
     scheduler.set_byte_limit(10_000);
     assert!(scheduler.can_admit(0));
     assert_eq!(start_all(&mut scheduler, now), [0]);
-    scheduler.finish_execution(0, 10_000);
-    assert!(!scheduler.can_admit(0));
-    assert_eq!(scheduler.poll(now), Step::Wait);
     scheduler.settle(0, 0, 10_000);
     assert_eq!(start_all(&mut scheduler, now), [1]);
     assert!(!scheduler.can_admit(0));
@@ -136,7 +110,7 @@ fn executing_requests_count_toward_the_byte_limit() {
     let mut scheduler = build_scheduler(8, None, &[(1, 1), (2, 2), (3, 3)]);
     scheduler.set_byte_limit(JOB_SIZE.executing * 2);
     assert_eq!(start_all(&mut scheduler, now), [0, 1]);
-    scheduler.finish_execution(0, 0);
+    scheduler.settle(0, 0, 0);
     assert_eq!(start_all(&mut scheduler, now), [2]);
 }
 
@@ -155,7 +129,7 @@ fn a_session_that_trails_the_others_is_a_bottleneck() {
     let mut scheduler = build_scheduler(8, None, &[(1000, 1), (1001, 1), (4000, 2)]);
     assert_eq!(find_bottlenecks(&mut scheduler, now), [0; 0]);
     assert_eq!(start_all(&mut scheduler, now + Duration::from_secs(3)), [2]);
-    scheduler.finish_execution(0, 0);
+    scheduler.settle(0, 0, 0);
     assert_eq!(find_bottlenecks(&mut scheduler, now + Duration::from_secs(3)), [1]);
 }
 
@@ -168,9 +142,9 @@ fn a_session_whose_queue_blocks_the_reader_is_a_bottleneck() {
         let mut scheduler = build_scheduler(8, None, &requests);
         scheduler.set_byte_limit(byte_limit);
         assert_eq!(start_all(&mut scheduler, now), [0, 100]);
-        scheduler.finish_execution(100, 0);
+        scheduler.settle(100, 100, 0);
         assert_eq!(find_bottlenecks(&mut scheduler, now), [0; 0]);
-        scheduler.finish_execution(0, 0);
+        scheduler.settle(0, 0, 0);
         assert_eq!(find_bottlenecks(&mut scheduler, now), expected);
     }
 }
@@ -184,7 +158,7 @@ fn every_request_is_committed_once_and_in_session_order() {
             (0..200).map(|_| (rng.random_range(1..600), rng.random_range(0..12))).collect();
         requests.sort_by_key(|request| request.0);
         let mut scheduler = build_scheduler(rng.random_range(1..8), None, &requests);
-        let (mut executing, mut executed) = (Vec::new(), Vec::new());
+        let mut executing = Vec::new();
         let mut is_executed = vec![false; requests.len()];
         let mut committed = Vec::new();
         let mut now = Instant::now();
@@ -200,12 +174,7 @@ fn every_request_is_committed_once_and_in_session_order() {
             }
             if !executing.is_empty() && rng.random() {
                 let sequence = executing.swap_remove(rng.random_range(0..executing.len()));
-                scheduler.finish_execution(sequence, rng.random_range(0..1000));
                 is_executed[sequence as usize] = true;
-                executed.push(sequence);
-            }
-            if !executed.is_empty() && rng.random() {
-                let sequence = executed.swap_remove(rng.random_range(0..executed.len()));
                 scheduler.settle(sequence, sequence, rng.random_range(0..1000));
             }
             let (cursor, outcomes) =
@@ -223,7 +192,6 @@ fn every_request_is_committed_once_and_in_session_order() {
 fn releases_the_capacity_of_a_backlog() {
     let mut scheduler = build_scheduler(1, None, &[(1, 1); 10_000]);
     while let [sequence] = start_all(&mut scheduler, Instant::now())[..] {
-        scheduler.finish_execution(sequence, 0);
         scheduler.settle(sequence, sequence, 0);
     }
     assert_eq!(scheduler.take_settled(Timestamp::MAX, usize::MAX).1.len(), 10_000);

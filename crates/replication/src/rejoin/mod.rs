@@ -21,9 +21,15 @@ use crate::types::{LogId, Membership, get_end_index};
 pub(crate) struct PeerReport {
     pub term: u64,
     pub last_id: Option<LogId>,
+    /// See [`Store::lost_id`](crate::store::Store::lost_id).
+    pub lost_id: Option<LogId>,
     pub membership: Option<(LogId, Membership)>,
     /// The membership with which this replica would form the group.
     pub initial_membership: Membership,
+    /// Whether this process has finished consulting its peers.
+    pub has_joined: bool,
+    /// Whether an operator has accepted the loss of the entries that no replica has.
+    pub accepts_loss: bool,
 }
 
 /// An upper bound on what a replica may have promised and forgotten.
@@ -65,6 +71,30 @@ pub(crate) enum Decision {
 pub(crate) fn find_membership(reports: &BTreeMap<u64, PeerReport>) -> Option<&Membership> {
     let memberships = reports.values().filter_map(|report| report.membership.as_ref());
     memberships.max_by_key(|(id, _)| *id).map(|(_, membership)| membership)
+}
+
+/// Returns the last entry that a quorum has synced, and so may have acknowledged, if no log in
+/// `reports` reaches it any more.
+pub(crate) fn find_lost_commit(reports: &BTreeMap<u64, PeerReport>) -> Option<LogId> {
+    let (membership, floor) = (find_membership(reports)?, Floor::from_reports(reports));
+    let has_quorum = |entry_id: &LogId| {
+        membership.has_quorum(|id| reports.get(&id).is_some_and(|it| it.lost_id >= Some(*entry_id)))
+    };
+    let lost_ids = reports.values().filter_map(|report| report.lost_id);
+    lost_ids.filter(has_quorum).max().filter(|id| Some(*id) > floor.last_id)
+}
+
+/// Whether a replica whose marker matches its disk may join without the voters that are silent.
+///
+/// A marker can be restored together with its disk. So a quorum of replicas that have all just
+/// started cannot rule out that only a silent voter has the newest entries.
+pub(crate) fn has_running_quorum(own_id: u64, reports: &BTreeMap<u64, PeerReport>) -> bool {
+    find_membership(reports).is_some_and(|membership| {
+        membership.has_quorum(|id| reports.contains_key(&id))
+            && reports
+                .iter()
+                .any(|(&id, it)| id != own_id && it.has_joined && membership.is_voter(id))
+    })
 }
 
 /// Decides from the `reports` that were requested after this process started, its own included.

@@ -8,6 +8,7 @@
 //! | 12.. | the value, then zero padding that the checksum does not cover |
 
 use std::io::{self, IoSlice};
+use std::sync::Arc;
 
 use bytes::Buf;
 use serde::Serialize;
@@ -34,6 +35,25 @@ impl<T> Stored<T> {
             Self::Valid(value) => Some(value),
             _ => None,
         }
+    }
+}
+
+/// A file, and the value that is durable in it.
+pub(super) struct SyncedValue<T> {
+    pub file: Arc<dyn File>,
+    pub value: T,
+}
+
+impl<T: PartialEq + Serialize> SyncedValue<T> {
+    /// Makes `value` durable, unless it is already.
+    pub fn update(&mut self, value: T) -> io::Result<()> {
+        if value != self.value {
+            // The caller has completed its operation, so no error may look retryable.
+            write_value(&*self.file, &value).map_err(io::Error::other)?;
+            self.file.sync()?;
+            self.value = value;
+        }
+        Ok(())
     }
 }
 

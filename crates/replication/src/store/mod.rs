@@ -54,6 +54,11 @@ pub(crate) struct Store {
     /// The lowest end that the log has had since the user last asked.
     pub truncation_index: AtomicU64,
     pub commit_hint: CommitHint,
+    /// Whether the marker showed at the start that the disk has everything that was acknowledged.
+    pub is_current: bool,
+    /// The last entry that this replica had synced, if recovery did not find the log intact through
+    /// it. Such an entry was not torn by a crash. It is cleared once the replica has caught up.
+    pub lost_id: Mutex<Option<LogId>>,
     node_id: u64,
     origin_files: OriginFiles,
     directory: Arc<dyn Directory>,
@@ -71,17 +76,16 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    /// Recovers a store. Returns it, whether its disk is known to be current, and the future that
-    /// executes its writes.
+    /// Recovers a store. Returns it, and the future that executes its writes.
     pub async fn open(
         disk: Arc<dyn Disk>,
         options: GroupOptions,
         node_id: u64,
-    ) -> io::Result<(Arc<Self>, bool, impl Future<Output = ()>)> {
+    ) -> io::Result<(Arc<Self>, impl Future<Output = ()>)> {
         let job_disk = disk.clone();
-        let recovered =
+        let writer =
             run_job(&*disk, move || recovery::recover_store(job_disk, &options, node_id)).await?;
-        Ok((recovered.writer.store.clone(), recovered.is_current, recovered.writer.run()))
+        Ok((writer.store.clone(), writer.run()))
     }
 
     /// Runs `job`, which may block on I/O.
@@ -161,6 +165,12 @@ impl Store {
     pub fn list_term_ends(&self) -> Vec<LogId> {
         let detached_ids = self.detached_ids.borrow().clone();
         [self.tail.lock().outline.list_term_ends(), detached_ids].concat()
+    }
+
+    /// Whether the newest membership in the log has no other voter than this replica.
+    pub fn is_sole_voter(&self) -> bool {
+        (self.tail.lock().outline.membership())
+            .is_some_and(|(_, it)| it.has_one_voter() && it.is_voter(self.node_id))
     }
 
     /// Whether this node has ever applied an entry of the group.

@@ -1,8 +1,8 @@
 //! Opens a store after any kind of shutdown.
 //!
-//! Recovery does not try to tell a torn write from corruption. The log consists of the intact entries
-//! that follow the checkpoint without a gap; if that lacks anything acknowledged, the marker disagrees
-//! or is absent, and the replica rejoins. The intact entries after a gap are *detached*, and stay on
+//! The log consists of the intact entries that follow the checkpoint without a gap; if that lacks
+//! anything acknowledged, the marker disagrees or is absent, and the replica rejoins. The file `synced`
+//! tells corruption from a torn write. The intact entries after a gap are *detached*, and stay on
 //! disk until the peers have been asked for the gap. A group's only voter refuses to start instead.
 
 use std::collections::VecDeque;
@@ -14,10 +14,10 @@ use parking_lot::Mutex;
 
 use super::archive::Archive;
 use super::commit_hint::CommitHint;
-use super::envelope::{Stored, read_value, write_value};
+use super::envelope::{Stored, SyncedValue, read_value, write_value};
 use super::marker::{Marker, Position};
 use super::origin::OriginFiles;
-use super::sole_copy::{self, AcknowledgedEnd, find_lost_entry};
+use super::sole_copy::{self, find_lost_entry};
 use super::tail::Tail;
 use super::writer::Writer;
 use super::{Checkpoint, Store};
@@ -26,20 +26,15 @@ use crate::disk::{Directory, Disk, File};
 use crate::types::{LogId, LogOutline, Vote, get_end_index, take_until_lost};
 
 const VOTE_FILE_NAME: &str = "vote";
+const SYNCED_FILE_NAME: &str = "synced";
 const RETENTION_FILE_NAME: &str = "first-index";
 const VERIFICATION_READ_BYTES: usize = 4 << 20;
-
-pub(super) struct Recovered {
-    pub writer: Writer,
-    /// Whether the marker proves that the disk has everything that this replica acknowledged.
-    pub is_current: bool,
-}
 
 pub(super) fn recover_store(
     disk: Arc<dyn Disk>,
     options: &GroupOptions,
     node_id: u64,
-) -> io::Result<Recovered> {
+) -> io::Result<Writer> {
     let directory = disk.open_directory(&options.name)?;
     let (checkpoint, mut corruption_count) = Checkpoint::read(&*directory)?;
     let origin_files = OriginFiles::open(disk.clone(), directory.clone(), &options.name, node_id)?;
@@ -49,9 +44,11 @@ pub(super) fn recover_store(
         let has_formed = origin_files.get_origin().has_formed;
         check_sole_copy(&*directory, options, &checkpoint, marked_position, has_formed)?;
     }
-    let (file, end_index) =
-        open_value_file(&*directory, sole_copy::FILE_NAME, &mut corruption_count)?;
-    let acknowledged_end = AcknowledgedEnd { file, end_index };
+    let (file, value) = open_value_file(&*directory, sole_copy::FILE_NAME, &mut corruption_count)?;
+    let acknowledged_end: SyncedValue<Option<u64>> = SyncedValue { file, value };
+    // A crash can tear this file, so its corruption is not counted.
+    let (file, value) = open_value_file(&*directory, SYNCED_FILE_NAME, &mut 0)?;
+    let synced_id: SyncedValue<Option<LogId>> = SyncedValue { file, value };
     let (vote_file, mut vote): (_, Vote) =
         open_value_file(&*directory, VOTE_FILE_NAME, &mut corruption_count)?;
     let (retention_file, first_index): (_, u64) =
@@ -62,7 +59,9 @@ pub(super) fn recover_store(
     let position = Position { term: vote.term, last_id: outline.last_id };
     let is_current = marked_position
         .is_some_and(|marked| position.term >= marked.term && position.last_id >= marked.last_id);
-    if !is_current {
+    if is_current {
+        marker.enable(position);
+    } else {
         if marked_position.is_some() && position.last_id.is_some() {
             tracing::error!(
                 group = options.name,
@@ -75,7 +74,7 @@ pub(super) fn recover_store(
     }
 
     let end_index = outline.end_index();
-    let is_sole_copy = acknowledged_end.end_index.is_some();
+    let is_sole_copy = acknowledged_end.value.is_some();
     let detached_ids = match is_current || is_sole_copy {
         true => Vec::new(),
         false => list_detached_ids(&archive, end_index),
@@ -111,6 +110,8 @@ pub(super) fn recover_store(
     let store = Arc::new(Store {
         disk,
         commit_hint: CommitHint::open(directory.clone())?,
+        is_current,
+        lost_id: Mutex::new(synced_id.value.filter(|id| Some(*id) > position.last_id)),
         directory,
         archive,
         tail: Mutex::new(tail),
@@ -131,9 +132,16 @@ pub(super) fn recover_store(
         startup_corruption_count: corruption_count,
     });
     let backlog = VecDeque::new();
-    let writer =
-        Writer { store, open_segment, vote_file, marker, acknowledged_end, position, backlog };
-    Ok(Recovered { writer, is_current })
+    Ok(Writer {
+        store,
+        open_segment,
+        vote_file,
+        marker,
+        acknowledged_end,
+        synced_id,
+        position,
+        backlog,
+    })
 }
 
 /// Fails, before any file is changed, if this replica was its group's only voter and lacks an
@@ -152,7 +160,7 @@ fn check_sole_copy(
     };
     let marked_end_index = marked_position.map_or(0, |position| get_end_index(position.last_id));
     let marked_end_index = marked_end_index.max(has_formed.into());
-    let stored_end_index = AcknowledgedEnd::read(directory)?;
+    let stored_end_index = read_value(directory, sole_copy::FILE_NAME)?.into_valid();
     let Some(end_index) = stored_end_index.unwrap_or(is_sole_member.then_some(marked_end_index))
     else {
         return Ok(());

@@ -6,40 +6,16 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 
-use super::envelope::{read_value, write_value};
 use super::segment::{self, Extent};
-use crate::disk::{Directory, File};
+use crate::disk::Directory;
 
+/// Has the end index of the acknowledged entries, or `None` if the group has other voters.
 pub(super) const FILE_NAME: &str = "acknowledged-end";
 
 /// Startup verifies every entry of the newest segments up to this size, and the last entry of each
 /// older one. The scrubber verifies the rest.
 const MAX_VERIFIED_BYTES: u64 = 1 << 30;
-
-/// The end index of the acknowledged entries, or `None` if the group has other voters.
-pub(super) struct AcknowledgedEnd {
-    pub file: Arc<dyn File>,
-    pub end_index: Option<u64>,
-}
-
-impl AcknowledgedEnd {
-    pub fn read(directory: &dyn Directory) -> io::Result<Option<Option<u64>>> {
-        Ok(read_value(directory, FILE_NAME)?.into_valid())
-    }
-
-    /// Durably records `end_index`. The entries before it must be durable.
-    pub fn update(&mut self, end_index: Option<u64>) -> io::Result<()> {
-        if end_index != self.end_index {
-            // The caller has completed its operation, so no error may look retryable.
-            write_value(&*self.file, &end_index).map_err(io::Error::other)?;
-            self.file.sync()?;
-            self.end_index = end_index;
-        }
-        Ok(())
-    }
-}
 
 /// Returns the first index of `range` whose entry is corrupt or missing. It changes no file.
 pub(super) fn find_lost_entry(

@@ -7,10 +7,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use super::Store;
-use super::envelope::write_value;
+use super::envelope::{SyncedValue, write_value};
 use super::marker::{Marker, Position};
 use super::segment::{SegmentBuilder, get_record_bytes};
-use super::sole_copy::AcknowledgedEnd;
 use crate::disk::{File, is_out_of_space, run_job};
 use crate::types::{Entry, LogId, Vote, get_end_index};
 
@@ -41,7 +40,10 @@ pub(super) struct Writer {
     pub open_segment: Option<SegmentBuilder>,
     pub vote_file: Arc<dyn File>,
     pub marker: Marker,
-    pub acknowledged_end: AcknowledgedEnd,
+    /// The end index of the synced entries, if this replica is the only voter.
+    pub acknowledged_end: SyncedValue<Option<u64>>,
+    /// The last synced entry, if the group has other voters.
+    pub synced_id: SyncedValue<Option<LogId>>,
     pub position: Position,
     pub backlog: VecDeque<Request>,
 }
@@ -91,7 +93,10 @@ impl Writer {
                     self.store.archive.cut_before(index)?;
                 }
                 Operation::SkipTo(id) => self.position.last_id = self.position.last_id.max(id),
-                Operation::EnableMarker => self.marker.enable(self.position),
+                Operation::EnableMarker => {
+                    *self.store.lost_id.lock() = None;
+                    self.marker.enable(self.position);
+                }
                 Operation::Barrier => {}
             }
             self.publish_position()?;
@@ -102,9 +107,10 @@ impl Writer {
     /// Records `position` where recovery can compare it with the segments.
     fn publish_position(&mut self) -> io::Result<()> {
         self.marker.update(self.position);
-        let is_sole_voter = (self.store.tail.lock().outline.membership())
-            .is_some_and(|(_, it)| it.has_one_voter() && it.is_voter(self.store.node_id))
-            && self.store.detached_ids.borrow().is_empty();
+        let is_sole_voter =
+            self.store.is_sole_voter() && self.store.detached_ids.borrow().is_empty();
+        let synced_id = self.position.last_id.max(*self.store.lost_id.lock());
+        self.synced_id.update(synced_id.filter(|_| !is_sole_voter))?;
         self.acknowledged_end.update(is_sole_voter.then(|| get_end_index(self.position.last_id)))
     }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use shadowtee_replication::{
     ExternalStorage, MAX_COMMAND_BYTES, Node, ProposeError, ReadError, ReplicaPhase, admin,
 };
-use shadowtee_rpc::{CallError, LeaderClient, RELEASE_VERSION, Role, Status};
+use shadowtee_rpc::{CallError, LeaderClient, Role, Status};
 use shadowtee_testing::wait_until_ok;
 
 use crate::harness::{Cluster, get_member, wait_until};
@@ -34,6 +34,12 @@ fn corrupt_command(segment_path: &Path, serial: u64) {
     let offset =
         fs::read(segment_path).unwrap().windows(pattern.len()).position(|it| it == pattern);
     flip_byte(segment_path, offset.unwrap() + 1);
+}
+
+/// Asserts that the replica has not joined the group after more than the time that this takes.
+async fn assert_consulting(cluster: &Cluster, index: usize) {
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_eq!(cluster.get_group(index).get_status().phase, ReplicaPhase::Consulting);
 }
 
 #[tokio::test]
@@ -224,23 +230,17 @@ async fn an_entry_that_is_corrupt_on_every_replica_costs_no_later_one() {
     let (&lost_index, &lost_serial) = cluster.acknowledged.iter().nth(50).unwrap();
     for index in 0..3 {
         cluster.assert_complete(index).await;
-        let path = cluster.get_group_directory(index).join("committed");
-        // The term and the index follow a header of 12 bytes.
-        let read_hint =
-            || postcard::from_bytes::<(u64, u64)>(fs::read(&path).ok()?.get(12..)?).ok();
-        wait_until("the commit is recorded", async || read_hint().filter(|id| id.1 > lost_index))
-            .await;
     }
     for index in 0..3 {
         cluster.stop_node(index).await;
         corrupt_command(&cluster.list_files(index, ".open")[0], lost_serial);
+        // This file is never synced, so a power loss can remove it.
+        _ = fs::remove_file(cluster.get_group_directory(index).join("committed"));
     }
     for index in 0..3 {
         cluster.start_node(index).await;
     }
-    // Replicas that discarded the later entries would leave this phase.
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    assert_eq!(cluster.get_group(0).get_status().phase, ReplicaPhase::Consulting);
+    assert_consulting(&cluster, 0).await;
 
     cluster.stop_node(0).await;
     cluster.options.should_trust_disk = true;
@@ -258,7 +258,6 @@ async fn an_entry_that_is_corrupt_on_every_replica_costs_no_later_one() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the group is active without the entry")]
 async fn a_last_entry_that_is_corrupt_on_every_replica_is_not_replaced() {
     let mut cluster = Cluster::new(3, 3);
     (cluster.options.checkpoint_interval_bytes, cluster.options.segment_bytes) =
@@ -283,10 +282,38 @@ async fn a_last_entry_that_is_corrupt_on_every_replica_is_not_replaced() {
         fs::write(path, &bytes[..=offset]).unwrap();
         cluster.start_node(index).await;
     }
-    // A replica that noticed the loss would keep consulting its peers, and this would time out.
-    cluster.wait_until_active(0).await;
-    let has_entry = cluster.get_group(0).read_state(|history| !history.0.is_empty());
-    assert!(has_entry, "the group is active without the entry");
+    assert_consulting(&cluster, 0).await;
+    // The first recovery has cut the segments, and the second must still notice the loss.
+    for index in 0..3 {
+        cluster.stop_node(index).await;
+        cluster.start_node(index).await;
+    }
+    assert_consulting(&cluster, 0).await;
+
+    cluster.stop_node(0).await;
+    cluster.options.should_trust_disk = true;
+    cluster.start_node(0).await;
+    cluster.acknowledged.pop_last();
+    cluster.write_commands(10).await;
+    for index in 0..3 {
+        cluster.assert_complete(index).await;
+    }
+}
+
+#[tokio::test]
+async fn two_restarted_replicas_wait_for_the_third() {
+    let mut cluster = Cluster::start(3, 3).await;
+    cluster.write_commands(10).await;
+    for index in 0..3 {
+        cluster.stop_node(index).await;
+    }
+    for index in 0..2 {
+        cluster.start_node(index).await;
+    }
+    assert_consulting(&cluster, 0).await;
+    cluster.start_node(2).await;
+    cluster.write_commands(10).await;
+    cluster.assert_complete(0).await;
 }
 
 #[tokio::test]
@@ -403,6 +430,24 @@ async fn a_removed_replica_deletes_its_open_segment_and_can_be_added_again() {
 }
 
 #[tokio::test]
+async fn a_replica_that_was_down_at_its_removal_deletes_its_entries() {
+    let mut cluster = Cluster::new(3, 4);
+    (cluster.options.checkpoint_interval_bytes, cluster.options.segment_bytes) = (1 << 30, 1 << 20);
+    for index in 0..4 {
+        cluster.start_node(index).await;
+    }
+    cluster.write_commands(100).await;
+    cluster.assert_complete(0).await;
+    cluster.stop_node(0).await;
+    cluster.change_members(1..4).await.unwrap();
+    cluster.start_node(0).await;
+    let is_empty = || cluster.get_group(0).get_status().stored_bytes < 1000;
+    wait_until("the segment is deleted", async || is_empty().then_some(())).await;
+    cluster.change_members(0..4).await.unwrap();
+    cluster.assert_complete(0).await;
+}
+
+#[tokio::test]
 async fn a_leader_that_accepts_no_connections_hands_over() {
     let mut cluster = Cluster::start(3, 3).await;
     cluster.write_commands(10).await;
@@ -410,25 +455,6 @@ async fn a_leader_that_accepts_no_connections_hands_over() {
     cluster.stop_server(old_index).await;
     let has_changed = async || (cluster.wait_for_leader().await != old_index).then_some(());
     wait_until("another node leads", has_changed).await;
-}
-
-#[tokio::test]
-async fn a_follower_gets_no_entry_that_its_release_cannot_read() {
-    let mut cluster = Cluster::new(3, 3);
-    // The command with serial number 0 has 8 bytes.
-    cluster.options.get_format_version = |bytes| RELEASE_VERSION + u16::from(bytes == [0; 8]);
-    for index in 0..3 {
-        cluster.start_node(index).await;
-    }
-    cluster.next_serial = 1;
-    cluster.write_commands(10).await;
-    let result = wait_until("a leader has taken the command", async || {
-        match cluster.get_group(cluster.wait_for_leader().await).propose(build_command(0)).await {
-            Err(ProposeError::NotLeader { .. }) => None,
-            result => Some(result),
-        }
-    });
-    assert_eq!(result.await, Err(ProposeError::OutcomeUnknown));
 }
 
 #[tokio::test]

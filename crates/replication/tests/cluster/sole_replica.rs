@@ -124,7 +124,8 @@ async fn the_loss_of_all_files_is_refused() {
 #[tokio::test]
 async fn trust_gives_up_only_the_corrupt_entry_before_the_checkpoint() {
     let mut cluster = create_stopped_cluster().await;
-    flip_byte(&cluster.list_files(0, ".segment")[1], 5000);
+    // The first checkpoint can be as early as entry 51, which precedes the second segment.
+    flip_byte(&cluster.list_files(0, ".segment")[0], 5000);
     for should_trust_disk in [true, false] {
         cluster.options.should_trust_disk = should_trust_disk;
         cluster.start_node(0).await;

@@ -38,7 +38,11 @@ fn paste_accept_rule(results: &RunReport, selects: impl Fn(&Group) -> bool) -> R
 
 fn list_open_fields(report: &Report) -> Vec<String> {
     let groups = report.differences.iter().map(|cause| &cause.group);
-    groups.map(|it| it.location.field.clone() + &format_status_change(&it.status_change)).collect()
+    let format_group = |group: &Group| match &group.status_change {
+        Some(change) => format!("{} from {change}", group.location.field),
+        None => group.location.field.clone(),
+    };
+    groups.map(format_group).collect()
 }
 
 fn add_status_change(results: &mut RunReport, reference: &str, candidate: &str) {
@@ -93,14 +97,13 @@ fn a_rule_with_a_kind_accepts_no_unlisted_difference_and_ends_with_its_removal()
     let config = "rule = [{ action = 'accept', field = '*', kind = 'extra', reason = 'r' }]";
     results.run.spec.compare = toml::from_str(config).unwrap();
     assert_eq!(list_open_fields(&build_report(&results, config)), [OVERFLOW_KEY]);
-    assert_eq!(list_open_fields(&build_report(&results, "")), [OVERFLOW_KEY, "body.new"]);
+    assert_eq!(list_open_fields(&build_report(&results, "")), ["body.new", OVERFLOW_KEY]);
 }
 
 #[test]
 fn each_uncompared_effect_of_either_side_fails_the_gate_until_its_waiver_is_pasted() {
-    for (&kind, &side) in
-        UncomparedKind::ALL.iter().flat_map(|kind| [kind; 2]).zip(Side::ALL.iter().cycle())
-    {
+    let kinds = UncomparedKind::ALL.iter().filter(|&&kind| kind != UncomparedKind::Telemetry);
+    for (&kind, &side) in kinds.flat_map(|kind| [kind; 2]).zip(Side::ALL.iter().cycle()) {
         let (mut results, name) = (build_results(10), r#"a "quoted" \ name"#);
         results.summary.add_uncompared_effect(side, kind, name, 3);
         assert_eq!(list_failed_checks(&results, ""), ["uncompared effects"], "{side} {kind}");
@@ -126,6 +129,16 @@ fn each_uncompared_effect_of_either_side_fails_the_gate_until_its_waiver_is_past
             assert!(report.unused_rules[1].starts_with("waiver of"));
         }
     }
+}
+
+#[test]
+fn telemetry_is_waived_by_its_declaration_and_listed_in_the_sign_off_report() {
+    let (mut results, url) = (build_results(10), "http://collector.test:4318");
+    results.summary.add_uncompared_effect(Side::Candidate, UncomparedKind::Telemetry, url, 3);
+    let report = build_report(&results, "");
+    assert!(report.gate.passed, "{:?}", report.gate.reasons);
+    let html = render_html(&report);
+    assert!(html.contains(url) && html.contains("receives only telemetry"), "{html}");
 }
 
 #[test]
@@ -261,7 +274,11 @@ fn the_report_explains_inconclusive_verdicts_and_separates_matches_by_rule() {
     let text = Vec::from_iter(render_text(&report).split_whitespace()).join(" ");
     let advice = get_advice(InconclusiveReason::Masking);
     let fields = format!("{advice} - POST /checkout response body.eta (1)");
-    for expected in [&fields, "by rule 1 4.55%", "matches by rule POST /checkout 11 1 0 1"] {
+    for expected in [
+        &fields,
+        "by rule 1 4.55%",
+        "matches by rule GET /orders/{id} 10 0 0 POST /checkout 11 1 1",
+    ] {
         assert!(text.contains(expected), "{expected} is not in {text}");
     }
 }
@@ -287,7 +304,7 @@ fn the_symptoms_of_one_regression_are_one_finding_and_one_gate_line() {
     let expected = [
         "POST /checkout: response: body.order.total changed in 5 requests, and 3 more on 2 routes",
         "POST /checkout: calls: POST pay.test/v1/charges repeated in 5 requests",
-        "GET /orders/{id}: response: body.eta changed in 1 requests",
+        "GET /orders/{id}: response: body.eta changed in 1 request",
     ];
     assert_eq!(report.gate.reasons, expected);
     assert!(render_text(&report).contains("also GET /orders/{id}  response: body.item_count"));
@@ -395,6 +412,14 @@ fn a_baseline_tells_one_change_of_a_status_from_another() {
 }
 
 #[test]
+fn one_lost_verdict_fails_the_gate() {
+    let mut results = build_results(100);
+    assert!(build_report(&results, "").gate.passed);
+    results.ledger.lost_verdict_count = Some(1);
+    assert!(!build_report(&results, "").gate.passed);
+}
+
+#[test]
 fn pending_requests_fail_the_gate_unless_they_are_the_newest_of_a_healthy_live_run() {
     use shadowtee_cluster::RunState::{Cancelled, Finished, Running};
     for (state, end, problem, is_passed) in [
@@ -410,4 +435,67 @@ fn pending_requests_fail_the_gate_unless_they_are_the_newest_of_a_healthy_live_r
         (results.ledger.pending, results.problems) = (1, vec![problem.into()]);
         assert_eq!(build_report(&results, "").gate.passed, is_passed, "{state} {end:?} {problem}");
     }
+}
+
+#[test]
+fn a_race_fails_its_route_until_a_rule_accepts_its_field() {
+    let (mut results, mut commit) = (build_results(10), RunSummary::default());
+    commit.get_race_entry(CHECKOUT).checked_count = 3;
+    results.summary.merge(&commit);
+    assert!(list_failed_checks(&results, "gate.optional_routes = ['*']").is_empty());
+    commit.get_race_entry(CHECKOUT).add_race(Race {
+        channel: Channel::Rows,
+        field: "dishes.stock".into(),
+        kind: DifferenceKind::Changed,
+        serial_value: Some("898".into()),
+        overlapped_value: Some("899".into()),
+        request_ids: Default::default(),
+        other_route: CHECKOUT.into(),
+    });
+    (0..2).for_each(|_| results.summary.merge(&commit));
+    assert_eq!(list_failed_checks(&results, "gate.optional_routes = ['*']"), [CHECKOUT]);
+    let report = build_report(&results, "gate.optional_routes = ['*']");
+    let ([reason], text) = (&report.gate.reasons[..], render_text(&report)) else {
+        panic!("expected one reason in {:?}", report.gate.reasons)
+    };
+    assert!(reason.contains("concurrency regression: rows dishes.stock changed"), "{reason}");
+    assert!(text.contains("Race check") && text.contains("899"), "{text}");
+    let config = "gate.optional_routes = ['*']
+        rule = [{ action = 'accept', field = 'dishes.stock', kind = 'changed', reason = 'Estimate' }]";
+    let report = build_report(&results, config);
+    assert!(report.gate.passed, "{:?}", report.gate.reasons);
+    assert!(!report.unused_rules.iter().any(|rule| rule.contains("dishes.stock")));
+    let route = report.routes.iter().find(|route| route.route == CHECKOUT).unwrap();
+    assert_eq!((route.race_check.checked_count, route.has_concurrency_regression), (9, false));
+}
+
+#[test]
+fn a_route_that_changes_rows_needs_a_checked_pair() {
+    use shadowtee_cluster::RunState::{Finished, Running};
+    let cases = [
+        ("skipped", Running, (2, 2, 0), false),
+        ("skipped", Finished, (2, 2, 0), false),
+        ("one checked", Finished, (3, 2, 1), true),
+        ("no row changed", Finished, (0, 2, 0), true),
+    ];
+    for (name, state, (planned_write_count, skipped_count, checked_count), expected) in cases {
+        let mut results = build_results(10);
+        results.run.state = state;
+        *results.summary.get_race_entry(CHECKOUT) =
+            RaceSummary { planned_write_count, skipped_count, checked_count, races: Vec::new() };
+        assert_eq!(build_report(&results, "").gate.passed, expected, "{name}");
+    }
+}
+
+#[test]
+fn skipped_pairs_are_listed_as_untested_if_another_route_that_changes_rows_was_checked() {
+    let mut results = build_results(10);
+    let checks = RaceSummary { planned_write_count: 2, ..RaceSummary::default() };
+    *results.summary.get_race_entry("GET /orders/{id}") =
+        RaceSummary { checked_count: 2, ..checks.clone() };
+    *results.summary.get_race_entry(CHECKOUT) = RaceSummary { skipped_count: 2, ..checks };
+    let report = build_report(&results, "");
+    assert!(report.gate.passed);
+    let expected = format!("{CHECKOUT} changes rows, and was not checked for races.");
+    assert!(report.untested.contains(&expected), "{:?}", report.untested);
 }

@@ -47,7 +47,8 @@ enum Init {
     /// It starts bubblewrap itself.
     Tracer {
         binary: File,
-        clock_page: OwnedFd,
+        /// The clock page, and with virtual timers the deadline page.
+        pages: Vec<OwnedFd>,
     },
 }
 
@@ -63,12 +64,12 @@ fn start_process(
     else {
         return Err(SandboxError::Setup("the launcher received no namespaces".into()));
     };
-    let init = match request.has_virtual_clock.then(|| descriptors.next()).flatten() {
-        Some(clock_page) => Init::Tracer {
+    let init = match request.has_virtual_clock {
+        true => Init::Tracer {
             binary: open_own_binary().describe("open the shadowtee binary")?,
-            clock_page,
+            pages: descriptors.by_ref().take(1 + usize::from(request.has_virtual_timers)).collect(),
         },
-        None => Init::Bubblewrap(Bubblewrap::new(request)?),
+        false => Init::Bubblewrap(Bubblewrap::new(request)?),
     };
     let (cgroup_processes, memory_events) =
         if has_cgroup { (descriptors.next(), descriptors.next()) } else { (None, None) };
@@ -121,15 +122,14 @@ fn start_process(
             command.stdin(stdin.map_or_else(Stdio::null, Stdio::from));
             spawn_init(command)?
         }
-        Init::Tracer { binary, clock_page } => {
+        Init::Tracer { binary, pages } => {
             let (control, tracer_control) =
                 UnixStream::pair().describe("create the tracer's socket")?;
             let mut command = Command::new(format!("/proc/self/fd/{}", binary.as_raw_fd()));
             command.arg0("shadowtee").args(Helper::Tracer.arguments());
             command.stdin(OwnedFd::from(tracer_control));
             let supervisor = spawn_init(command)?;
-            let descriptors: Vec<_> =
-                [&clock_page].into_iter().chain(&stdin).map(AsFd::as_fd).collect();
+            let descriptors: Vec<_> = pages.iter().chain(&stdin).map(AsFd::as_fd).collect();
             let (reply, _) = send_message(&control, &(request, bindings), &descriptors)
                 .and_then(|()| receive_message::<HelperReply<()>>(&control))
                 .describe("start the tracer")?;

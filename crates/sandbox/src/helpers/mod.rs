@@ -70,6 +70,12 @@ impl Helper {
         ["sandbox", "helper", self.name()]
     }
 
+    /// Returns the role that this process's arguments name. Parsing them with the whole command line's
+    /// definition would add 5% to the memory of each helper.
+    pub fn from_process_arguments() -> Option<Self> {
+        Self::ALL.into_iter().find(|helper| std::env::args_os().skip(1).eq(helper.arguments()))
+    }
+
     /// Runs the role. The process must have one thread and no open file of its own.
     pub fn run(self) -> Result<ExitCode> {
         let inherited_descriptors = probe::list_inherited_descriptors();

@@ -15,13 +15,12 @@ use socket2::{Domain, Socket, Type};
 use super::build_runtime;
 use crate::control::MAX_DESCRIPTOR_COUNT;
 use crate::error::{Result, SetupContext};
-use crate::network_plan::{DNS_ADDRESS, INTERCEPTOR_PORT, Routes};
+use crate::network_plan::{DNS_ADDRESS, INTERCEPTOR_PORT, LISTEN_BACKLOG, Routes};
 
 /// Marks the worker's connections, which are neither intercepted nor counted.
 pub(super) const WORKER_MARK: u32 = 1;
 const LOOPBACK_INDEX: u32 = 1;
 const LOCAL_ROUTING_TABLE: u32 = 255;
-const LISTEN_BACKLOG: i32 = 4096;
 
 /// Brings `lo` up and makes every address local. Returns whether the kernel has IPv6.
 pub(super) fn configure_loopback(routes: &Routes) -> Result<bool> {
@@ -113,7 +112,7 @@ fn create_transparent_listener(host: IpAddr) -> io::Result<OwnedFd> {
         socket.set_ip_transparent_v6(true)
     }?;
     socket.bind(&address.into())?;
-    socket.listen(LISTEN_BACKLOG)?;
+    socket.listen(LISTEN_BACKLOG.into())?;
     Ok(socket.into())
 }
 

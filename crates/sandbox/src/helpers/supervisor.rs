@@ -3,6 +3,7 @@
 //! The launcher's `/proc` is that of the outer PID namespace, so it lists exactly the tree.
 
 use std::fs::{self, File};
+use std::io::Read;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -16,6 +17,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cgroup::has_exceeded_memory;
 use crate::error::{Result, SetupContext};
+use crate::idle::list_process_ids;
 
 /// The launcher passes these on to the command.
 pub(crate) const FORWARDED_SIGNALS: [Signal; 4] =
@@ -28,6 +30,8 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_ALLOCATION_RATE: f64 = 32e9;
 /// The checks take at most one part in this many of a CPU, unless they are the longest interval apart.
 const CHECK_DUTY_RATIO: u32 = 20;
+/// A tree's first processes are bubblewrap's or the tracer.
+const HELPER_COUNT: u32 = 2;
 /// The command's PID in the inner namespace, where bubblewrap's reaper is 1.
 const COMMAND_PID: &str = "2";
 
@@ -97,15 +101,19 @@ fn report_memory_kill(limit: &impl std::fmt::Display) {
     );
 }
 
+/// Returns the directories of the processes that follow the first [`HELPER_COUNT`].
 fn list_processes() -> impl Iterator<Item = PathBuf> {
-    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
-    let is_pid = |name: &std::ffi::OsStr| name.as_encoded_bytes().iter().all(u8::is_ascii_digit);
-    entries.filter(move |entry| is_pid(&entry.file_name())).map(|entry| entry.path())
+    let pids = File::open("/proc").ok().and_then(|file| list_process_ids(&file.into()).ok());
+    let pids = pids.into_iter().flatten().filter(|&pid| pid > HELPER_COUNT);
+    pids.map(|pid| format!("/proc/{pid}").into())
 }
 
 /// Reads a file of `/proc`, whose process name need not be UTF-8.
 fn read_proc_file(path: &Path) -> Option<String> {
-    Some(String::from_utf8_lossy(&fs::read(path).ok()?).into_owned())
+    // Such a file reports a size of 0, for which `fs::read` starts with several short reads.
+    let mut bytes = Vec::with_capacity(4096);
+    File::open(path).ok()?.take(u64::MAX).read_to_end(&mut bytes).ok()?;
+    Some(String::from_utf8_lossy(&bytes).into_owned())
 }
 
 fn get_field<'a>(text: &'a str, name: &str) -> Option<&'a str> {

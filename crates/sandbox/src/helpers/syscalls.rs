@@ -10,7 +10,7 @@ use rustix::mount::{MountFlags, mount};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use rustix::thread::{CpuSet, UnshareFlags, sched_setaffinity};
 
-fn check_status(status: libc::c_long) -> io::Result<()> {
+pub(super) fn check_status(status: libc::c_long) -> io::Result<()> {
     if status < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
 }
 
@@ -55,15 +55,6 @@ pub(super) fn configure_tree(
 pub(super) fn probe_io_uring() -> io::Result<()> {
     // SAFETY: the kernel rejects the null parameters before it creates anything.
     check_status(unsafe { libc::syscall(libc::SYS_io_uring_setup, 0, std::ptr::null::<u8>()) })
-}
-
-/// Resumes a stopped tracee with `PTRACE_CONT`, `PTRACE_SYSCALL` or `PTRACE_LISTEN`. nix has neither
-/// the last of these nor real-time signals.
-#[cfg(target_arch = "x86_64")]
-pub(super) fn resume_tracee(request: u32, tid: i32, signal: i32) -> io::Result<()> {
-    assert!([libc::PTRACE_CONT, libc::PTRACE_SYSCALL, libc::PTRACE_LISTEN].contains(&request));
-    // SAFETY: these requests access no memory of this process.
-    check_status(unsafe { libc::ptrace(request, tid, 0_usize, signal as usize) })
 }
 
 /// Makes `command` start in a new user namespace.

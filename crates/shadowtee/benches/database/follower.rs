@@ -99,8 +99,8 @@ pub async fn run_benchmark(options: Options) -> anyhow::Result<()> {
     let spec = SandboxSpec { helper_program: BINARY.into(), ..SandboxSpec::default() };
     let sandbox = Sandbox::create(spec).await?.0;
     let image = DatabaseImage::open(&snapshot, &builder.config, directory.path()).await?;
-    let lane = ShadowDatabase::start(&sandbox, &image, &directory.path().join("lane")).await?;
-    let mut writer = lane.get_first_database().open_row_writer().await?;
+    let shadow = ShadowDatabase::start(&sandbox, &image, &directory.path().join("shadow")).await?;
+    let mut writer = shadow.get_first_database().open_row_writer().await?;
 
     let Options { transaction_count, round_count } = options;
     let row_count = (transaction_count * ROWS_PER_TRANSACTION) as f64;
@@ -126,7 +126,7 @@ pub async fn run_benchmark(options: Options) -> anyhow::Result<()> {
         for batch in &batches {
             writer.apply_logged(batch).await?;
         }
-        let lane_time = started_at.elapsed();
+        let shadow_time = started_at.elapsed();
         let transactions = batches.concat();
         let undo_time =
             time_undo(&mut writer, &transactions[transactions.len().saturating_sub(UNDO_COUNT)..])
@@ -136,12 +136,12 @@ pub async fn run_benchmark(options: Options) -> anyhow::Result<()> {
         };
         anyhow::ensure!(
             read_checksum(&client).await?
-                == read_checksum(&lane.get_first_database().connect_as_admin().await?).await?,
+                == read_checksum(&shadow.get_first_database().connect_as_admin().await?).await?,
             "the overlay differs from production"
         );
         let result = json!({
             "follower_rows_per_second": (row_count / follower_time.as_secs_f64()).round(),
-            "lane_rows_per_second": (row_count / lane_time.as_secs_f64()).round(),
+            "shadow_rows_per_second": (row_count / shadow_time.as_secs_f64()).round(),
             "undo_microseconds": undo_time.as_micros(),
             "log_bytes_per_row": ((segment_path.metadata()?.len() - previous_size) as f64 / row_count).round(),
         });
@@ -150,6 +150,6 @@ pub async fn run_benchmark(options: Options) -> anyhow::Result<()> {
     let started_at = Instant::now();
     generator.create_snapshot().await?;
     println!("{}", json!({ "cut_seconds": started_at.elapsed().as_secs_f32() }));
-    lane.discard().await;
+    shadow.discard().await;
     Ok(generator.stop().await?)
 }

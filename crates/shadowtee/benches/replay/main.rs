@@ -100,34 +100,26 @@ fn main() {
     let request_count = traffic.session_count * traffic.get_requests_per_session();
     let expected_verdicts =
         json!({ "match": request_count - wrong_count, "mismatch": wrong_count, "inconclusive": 0 });
-    let mut rates: BTreeMap<bool, Vec<u64>> = BTreeMap::new();
+    let mut rates = Vec::new();
     let own_program = env!("CARGO_BIN_EXE_shadowtee").to_owned();
     for _ in 0..arguments.repeat_count {
-        for has_control in [true, false] {
-            for program in arguments.baseline.iter().chain([&own_program]) {
-                let result = measure_speed(&mut cluster, program, has_control);
-                eprintln!("{program}: {result}");
-                assert_eq!(
-                    result["verdicts"],
-                    expected_verdicts,
-                    "{}",
-                    cluster.read_output(&["ledger"])
-                );
-                if *program == own_program {
-                    let rate = result["compared_per_core_second"].as_u64().unwrap();
-                    rates.entry(has_control).or_default().push(rate);
-                }
+        for program in arguments.baseline.iter().chain([&own_program]) {
+            let result = measure_speed(&mut cluster, program);
+            eprintln!("{program}: {result}");
+            assert_eq!(
+                result["verdicts"],
+                expected_verdicts,
+                "{}",
+                cluster.read_output(&["ledger"])
+            );
+            if *program == own_program {
+                let rate = result["compared_per_core_second"].as_u64().unwrap();
+                rates.push(rate);
             }
         }
     }
-    rates.values_mut().for_each(|rates| rates.sort_unstable());
-    let get_median = |has_control| rates[&has_control][arguments.repeat_count / 2];
-    let result = json!({
-        "compared_per_core_second": get_median(false),
-        "compared_per_core_second_with_control": get_median(true),
-        "runs": { "with_control": rates[&true], "without_control": rates[&false] },
-    });
-    println!("{result}");
+    rates.sort_unstable();
+    println!("{}", json!({ "compared_per_core_second": rates[rates.len() / 2], "runs": rates }));
 }
 
 fn start_cluster(arguments: &Arguments) -> Cluster {
@@ -181,11 +173,9 @@ fn read_memory_bytes(process_id: u32, field: &str) -> u64 {
     line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() << 10
 }
 
-fn measure_speed(cluster: &mut Cluster, program: &str, has_control: bool) -> Value {
+fn measure_speed(cluster: &mut Cluster, program: &str) -> Value {
     let worker_id = cluster.start_worker_program(program, "first");
-    let control_arguments =
-        if has_control { &["--control", "correct"][..] } else { &["--no-control"] };
-    cluster.read_output(&[&["run", "start", "--range-of", "1"], control_arguments].concat());
+    cluster.read_output(&["run", "start", "--range-of", "1", "--control", "correct"]);
     let started_at = Instant::now();
     let (mut interceptor_seconds, mut status_printed_at) = (BTreeMap::new(), started_at);
     // The interceptors end with the run, so their time is sampled while it lasts.
@@ -209,7 +199,6 @@ fn measure_speed(cluster: &mut Cluster, program: &str, has_control: bool) -> Val
     let interceptor_seconds: f64 = interceptor_seconds.values().sum();
     let to_microseconds = |seconds: f64| (seconds * 1e7 / compared_count).round() / 10.0;
     json!({
-        "has_control": has_control,
         "compared_per_core_second": (compared_count / (worker_seconds + interceptor_seconds)) as u64,
         "worker_us": to_microseconds(worker_seconds),
         "interceptor_us": to_microseconds(interceptor_seconds),

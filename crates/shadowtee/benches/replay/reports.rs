@@ -143,8 +143,16 @@ async fn commit_verdicts(config: &Config, run: RunId, verdict_count: u64) {
         comparisons.iter().for_each(|comparison| summary.add(comparison));
         let verdicts = comparisons.into_iter().map(|comparison| comparison.verdict).collect();
         let (epoch, drops) = (state.epoch, Default::default());
-        let mut commit =
-            Commit { partition, epoch, previous_cursor, cursor, verdicts, summary, drops };
+        let mut commit = Commit {
+            partition,
+            epoch,
+            previous_cursor,
+            cursor,
+            verdicts,
+            attachments: Vec::new(),
+            summary,
+            drops,
+        };
         let mut outcome = log.commit(&commit).await.unwrap();
         // The controller assigns the partition to the stopped worker until that times out.
         while let CommitOutcome::Fenced(epoch) = outcome {

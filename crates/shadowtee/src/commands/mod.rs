@@ -41,6 +41,7 @@ mod controller;
 mod demo;
 mod diff;
 mod doctor;
+mod export;
 mod gateway;
 mod init;
 mod json_lines;
@@ -61,6 +62,7 @@ mod shard;
 mod snapshot;
 mod status;
 mod teardown;
+mod test;
 mod up;
 mod worker;
 
@@ -74,6 +76,7 @@ define_commands! {
     Demo => demo,
     Diff => diff,
     Doctor => doctor,
+    Export => export,
     Gateway => gateway,
     Init => init,
     Key => key,
@@ -93,11 +96,16 @@ define_commands! {
     Snapshot => snapshot,
     Status => status,
     Teardown => teardown,
+    Test => test,
     Up => up,
     Worker => worker,
 }
 
 impl Command {
+    pub fn for_helper(helper: shadowtee_sandbox::helpers::Helper) -> Self {
+        Self::Sandbox(sandbox::Arguments::for_helper(helper))
+    }
+
     /// Whether the command runs unattended and leaves orphaned processes to PID 1.
     pub fn creates_orphans(&self) -> bool {
         self.is_long_running() && matches!(self, Self::Snapshot(_) | Self::Up(_) | Self::Worker(_))

@@ -16,7 +16,7 @@ use super::options::ConfigOption;
 use super::output::print_json;
 use super::sampling::{bind_sampler, record_samples};
 
-/// Drafts and checks the masking policy. No sampled value is stored or printed.
+/// Drafts and checks the masking policy. No personal value is stored or printed.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -102,9 +102,9 @@ impl Sources {
         if let Some(socket) = &self.live_socket {
             let mut samplers = [bind_sampler(socket, &settings)?];
             let never = std::future::pending();
-            samples.extend(
-                record_samples(&mut samplers, self.duration, self.sample_size, never).await?,
-            );
+            let captures =
+                record_samples(&mut samplers, self.duration, self.sample_size, never).await?;
+            samples.extend(captures.iter().map(Sample::from));
         }
         if !self.database {
             return Ok((samples, None));

@@ -16,7 +16,7 @@ pub struct Progress {
 
 impl Progress {
     pub fn new() -> Self {
-        let style = ProgressStyle::with_template("{bar:30} {elapsed} {wide_msg}")
+        let style = ProgressStyle::with_template("{bar:30} {elapsed}\n{msg}")
             .expect("the template is valid");
         let bar = ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear);
         Self { bar, last_line: None }

@@ -48,9 +48,13 @@ pub async fn run(Arguments { config, role, name }: Arguments) -> anyhow::Result<
     let node = node.with_context(|| format!("the configuration has no [{role}.{name}] section"))?;
     let transport = Transport::new(role, config.cluster.credentials_directory.as_deref())?;
     let client = transport.get_client(role, &node.address);
-    // First, so that the list has every shard. A controller or an earlier release lacks the method.
-    let groups = client.call(CHECK_SHARDS, &(), STATUS_TIMEOUT).await;
-    let is_used = |status: &&GroupStatus| groups.iter().all(|it| it.contains(&status.group));
+    // First, so that the list has every shard.
+    let groups = match role {
+        Role::Log => Some(client.call(CHECK_SHARDS, &(), STATUS_TIMEOUT).await),
+        _ => None,
+    };
+    let is_used =
+        |status: &&GroupStatus| groups.iter().flatten().all(|it| it.contains(&status.group));
     let obstacle = match client.call(admin::LIST_GROUPS, &(), STATUS_TIMEOUT).await {
         Ok(statuses) => {
             statuses.iter().filter(is_used).find(|status| !is_ready(status)).map(|status| {
@@ -63,7 +67,7 @@ pub async fn run(Arguments { config, role, name }: Arguments) -> anyhow::Result<
         }
         Err(error) => Some(error.to_string()),
     };
-    let shard_error = groups.err().filter(|error| !error.is_unknown_method());
+    let shard_error = groups.and_then(Result::err);
     let obstacle = obstacle.or(shard_error.map(|error| error.to_string()));
     let Some(obstacle) = obstacle else { return Ok(ExitCode::SUCCESS) };
     print_status!("{role} {name} is not ready: {obstacle}");

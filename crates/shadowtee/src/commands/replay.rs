@@ -76,12 +76,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         () = listen_for_shutdown()? => bail!("interrupted"),
     };
     ensure!(!results.is_empty(), "run {run_id} has no saved request of this session");
-    for side in ["session-candidate", "session-control", "lane-candidate", "lane-control"] {
-        let path = directory.path().join(format!("logs/debug-{side}.log"));
-        for line in std::fs::read_to_string(path).unwrap_or_default().lines() {
-            print_diagnostic!("{side}: {line}");
-        }
-    }
+    print_service_output(directory.path(), "debug");
     for result in &results {
         print_result(result, arguments.json)?;
     }
@@ -89,6 +84,16 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         result.as_ref().is_ok_and(|comparison| comparison.verdict.kind == VerdictKind::Match)
     };
     Ok(if results.iter().all(is_match) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Prints the logs that the replay called `name` has written in `directory`.
+pub fn print_service_output(directory: &std::path::Path, name: &str) {
+    for side in ["candidate", "control"] {
+        let path = directory.join(format!("logs/{name}-{side}.log"));
+        for line in std::fs::read_to_string(path).unwrap_or_default().lines() {
+            print_diagnostic!("{side}: {line}");
+        }
+    }
 }
 
 fn print_result(result: &RequestResult, is_json: bool) -> anyhow::Result<()> {

@@ -27,7 +27,7 @@ pub struct Arguments {
     /// The run. Default: the newest.
     #[arg(long, value_name = "NUMBER")]
     run: Option<RunId>,
-    /// Also shows what went away and what is new since this run.
+    /// Also shows what went away and what is new since this run. Default: the run of `--mismatches-of`.
     #[arg(long, value_name = "NUMBER")]
     baseline: Option<RunId>,
     /// The format of the output.
@@ -36,7 +36,7 @@ pub struct Arguments {
     /// The same as `--format json`.
     #[arg(long, conflicts_with = "format")]
     json: bool,
-    /// Exit with 1 on an unaccepted mismatch or refusal, an uncompared effect without a waiver, a
+    /// Exit with 1 on a run that is in progress, an unaccepted mismatch or refusal, an uncompared effect without a waiver, a
     /// concurrency regression, or too little coverage. `[compare.gate]` and `accept` rules are read from the configuration as it is now.
     #[arg(long)]
     check: bool,
@@ -74,7 +74,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     );
     let Admin { config, controller, log, .. } = Admin::connect(&arguments.config)?;
     let mut report = Report::new(&controller.get_report(arguments.run).await?, &config.compare);
-    if let Some(id) = arguments.baseline {
+    let mut baseline = arguments.baseline;
+    if let (None, Some(id)) = (baseline, report.run.mismatches_of) {
+        baseline = controller.list_runs().await?.iter().map(|run| run.id).find(|&it| it == id);
+    }
+    if let Some(id) = baseline {
         report.compare_with(&Report::new(&controller.get_report(Some(id)).await?, &config.compare));
     }
 

@@ -7,11 +7,13 @@ use anyhow::{Context, bail, ensure};
 use serde_json::{Value, json};
 use shadowtee_capture::{RunId, Timestamp};
 use shadowtee_cluster::{
-    ControllerClient, ControllerError, NamedService, Pace, Run, RunChange, RunRequest, RunSpec,
+    ControllerClient, ControllerError, NamedService, Pace, Run, RunChange, RunProgress, RunRequest,
+    RunSpec,
 };
 use shadowtee_config::Config;
 use shadowtee_logging::print_diagnostic;
-use shadowtee_masking::{Key, Policy};
+use shadowtee_masking::{Key, list_secret_arguments};
+use shadowtee_report::{describe_progress, format_delay, format_progress_line};
 
 use super::options::{Admin, ConfigOption};
 use super::output::{print_json, print_table};
@@ -28,6 +30,7 @@ const MAX_ATTEMPT_COUNT: u32 = 3;
   shadowtee run start --replace 1 --candidate v2-fixed
   shadowtee run stop --wait
   shadowtee run start --range-of 1 --candidate v2-fixed --wait
+  shadowtee run start --mismatches-of 1 --candidate v2-fixed --wait
   shadowtee run start --from 2027-01-07T12:00:00Z --to 2027-01-07T13:00:00Z --speed 2")]
 pub struct Arguments {
     #[command(subcommand)]
@@ -71,9 +74,6 @@ pub struct StartArguments {
     /// The [service.NAME] that production runs. Default: replay.control.
     #[arg(long, value_name = "NAME")]
     control: Option<String>,
-    /// Runs without a control: rows are not compared, and only rules separate noise.
-    #[arg(long, conflicts_with = "control")]
-    no_control: bool,
     /// Replays the captures after this RFC 3339 time in UTC. Default: the newest snapshot's time.
     #[arg(long, value_name = "TIME")]
     from: Option<Timestamp>,
@@ -83,6 +83,10 @@ pub struct StartArguments {
     /// Replays the same captures as this run. If it is live, its captures until now.
     #[arg(long, value_name = "RUN", conflicts_with = "from")]
     range_of: Option<RunId>,
+    /// Replays only the sessions that mismatched in this run, which must have ended. That checks a
+    /// fix quickly, and never passes the release gate.
+    #[arg(long, value_name = "RUN", conflicts_with_all = ["from", "range_of", "replace"])]
+    mismatches_of: Option<RunId>,
     /// Stops this live run, and continues from its end. Each candidate keeps its own results.
     #[arg(long, value_name = "RUN", conflicts_with_all = ["from", "range_of"])]
     replace: Option<RunId>,
@@ -131,7 +135,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             if arguments.json {
                 print_json(&runs.iter().map(describe_run).collect::<Vec<_>>())
             } else {
-                print_runs(&runs)
+                print_runs(&runs)?;
+                match runs.iter().any(Run::is_running) {
+                    true => print_progress(&controller.get_status().await?.runs),
+                    false => Ok(()),
+                }
             }?;
             return Ok(ExitCode::SUCCESS);
         }
@@ -147,12 +155,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 pub async fn start_run(admin: &Admin, arguments: &StartArguments) -> anyhow::Result<Run> {
     let Admin { config, controller, log, .. } = admin;
     let mut request = RunRequest {
-        spec: build_spec(config, arguments)?,
+        spec: prepare_spec(config, arguments).await?,
         start: arguments.from,
         end: arguments.to,
     };
-    encrypt_environments(admin, &mut request.spec).await?;
-    if let Some(id) = arguments.range_of {
+    if let Some(id) = arguments.range_of.or(arguments.mismatches_of) {
         let run = controller.get_run(Some(id)).await?;
         request.start = Some(run.start);
         request.end = Some(run.end.unwrap_or(Timestamp::MAX).min(log.get_cluster_time().await?));
@@ -168,16 +175,34 @@ pub async fn start_run(admin: &Admin, arguments: &StartArguments) -> anyhow::Res
     Ok(controller.start_run(request).await?)
 }
 
-/// Encrypts the services' environments, unless the active policy is one that earlier workers replay.
-async fn encrypt_environments(admin: &Admin, spec: &mut RunSpec) -> anyhow::Result<()> {
-    let Some(settings) = admin.controller.get_settings().await? else { return Ok(()) };
-    if !Policy::parse_stored(&settings.policy.text)?.supports_encrypted_environments() {
-        return Ok(());
+/// Returns the specification of a run with `replay.control` on both sides.
+pub async fn build_control_spec(config: &Config) -> anyhow::Result<RunSpec> {
+    let candidate = config.replay.control.clone();
+    prepare_spec(config, &StartArguments { candidate, ..StartArguments::default() }).await
+}
+
+/// Returns the specification as a run stores it: with production's topics, and encrypted secrets.
+async fn prepare_spec(config: &Config, arguments: &StartArguments) -> anyhow::Result<RunSpec> {
+    let mut spec = build_spec(config, arguments)?;
+    for (name, cluster) in &mut spec.egress.kafka_clusters {
+        cluster.topics = shadowtee_snapshot::read_kafka_topics(name, cluster).await?;
     }
+    encrypt_secrets(config, &mut spec)?;
+    Ok(spec)
+}
+
+/// Encrypts the services' environments, and the arguments of their commands that can be secrets.
+fn encrypt_secrets(config: &Config, spec: &mut RunSpec) -> anyhow::Result<()> {
+    let load_key = || {
+        Key::load(&config.masking.key_file).context(
+            "a run stores its services' `environment` and `command` encrypted with the masking key",
+        )
+    };
     for environment in spec.iter_environments_mut().filter(|it| !it.is_empty()) {
-        Key::load(&admin.config.masking.key_file)
-            .context("a run stores its services' `environment` encrypted with the masking key")?
-            .encrypt_environment(environment);
+        load_key()?.encrypt_environment(environment);
+    }
+    for command in spec.iter_commands_mut().filter(|it| !list_secret_arguments(it).is_empty()) {
+        load_key()?.encrypt_arguments(command);
     }
     Ok(())
 }
@@ -193,23 +218,17 @@ fn build_spec(config: &Config, arguments: &StartArguments) -> anyhow::Result<Run
     let candidate = arguments.candidate.as_ref().or(config.replay.candidate.as_ref());
     let candidate =
         candidate.context("no candidate is named: set replay.candidate or pass --candidate")?;
-    let control = arguments
-        .control
-        .as_ref()
-        .or(config.replay.control.as_ref())
-        .filter(|_| !arguments.no_control);
-    ensure!(
-        control.is_some() || arguments.no_control,
-        "no control is named: set replay.control to the version that production runs, or pass --no-control"
-    );
+    let control = arguments.control.as_ref().or(config.replay.control.as_ref());
+    let control = control.context(RunSpec::NO_CONTROL_MESSAGE)?;
     let mut replay = config.replay.clone();
     if arguments.serial {
-        replay.concurrency = 1;
+        (replay.concurrency, replay.executor_count) = (1, 1);
     }
     Ok(RunSpec {
         candidate: find_service(config, candidate)?,
-        control: control.map(|name| find_service(config, name)).transpose()?,
+        control: Some(find_service(config, control)?),
         pace: arguments.speed.map_or(Pace::Maximum, Pace::Multiple),
+        mismatches_of: arguments.mismatches_of,
         replay,
         egress: config.egress.clone(),
         database: config.database.clone(),
@@ -221,9 +240,9 @@ fn build_spec(config: &Config, arguments: &StartArguments) -> anyhow::Result<Run
 async fn wait_for_run(controller: &ControllerClient, id: RunId) -> anyhow::Result<()> {
     let mut progress = Progress::new();
     loop {
-        match tokio::try_join!(controller.get_report(Some(id)), controller.get_status()) {
-            Ok((report, _)) if !report.run.is_running() => break,
-            Ok((report, status)) => {
+        match tokio::try_join!(controller.get_run(Some(id)), controller.get_status()) {
+            Ok((run, _)) if !run.is_running() => break,
+            Ok((_, status)) => {
                 let mut failures =
                     status.failures.iter().filter(|failure| failure.assignment.run == id);
                 if let Some(failure) =
@@ -235,11 +254,12 @@ async fn wait_for_run(controller: &ControllerClient, id: RunId) -> anyhow::Resul
                         failure.reason
                     );
                 }
-                let (saved_count, problems) = (report.ledger.saved, &report.problems);
-                let settled_count = saved_count.saturating_sub(report.ledger.pending);
-                let message =
-                    format!("Run {id}: {settled_count} of {saved_count} requests settled");
-                progress.update(settled_count, saved_count, &message, problems);
+                let run_progress = status.runs.iter().find(|it| it.run == id);
+                let (position, length, line) = run_progress.map_or_else(
+                    || (0, 0, "waiting for every shard to have a leader".into()),
+                    |it| (it.settled_count, it.saved_count, format_progress_line(it)),
+                );
+                progress.update(position, length, &format!("Run {id}: {line}"), &status.problems);
             }
             Err(error @ ControllerError::Refused(_)) => return Err(error.into()),
             Err(error) => progress.print_line(&format!("still waiting: {error}")),
@@ -264,7 +284,7 @@ pub fn print_runs(runs: &[Run]) -> anyhow::Result<()> {
     let rows = runs.iter().map(|run| {
         [
             run.id.to_string(),
-            run.state.to_string(),
+            run.describe_state(),
             run.spec.candidate.name.clone(),
             run.spec.control.as_ref().map_or("none", |control| &control.name).into(),
             run.start.to_string(),
@@ -272,4 +292,16 @@ pub fn print_runs(runs: &[Run]) -> anyhow::Result<()> {
         ]
     });
     print_table(["Run", "State", "Candidate", "Control", "From", "To"], rows)
+}
+
+pub fn print_progress(runs: &[RunProgress]) -> anyhow::Result<()> {
+    let rows = runs.iter().map(|progress| {
+        [
+            progress.run.to_string(),
+            describe_progress(progress),
+            progress.verdict_delay.map_or("-".into(), format_delay),
+            progress.waiting_for.clone(),
+        ]
+    });
+    print_table(["Run", "Progress", "Verdict delay", "Waiting for"], rows)
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use shadowtee_agent::TeeSampler;
-use shadowtee_audit::Sample;
+use shadowtee_capture::RawCapture;
 use shadowtee_config::{CaptureConfig, Config};
 
 use super::progress::Progress;
@@ -33,15 +33,17 @@ pub async fn record_samples(
     duration: Duration,
     max_count: usize,
     stop_signal: impl Future<Output = ()>,
-) -> anyhow::Result<Vec<Sample>> {
+) -> anyhow::Result<Vec<RawCapture>> {
     let (started_at, mut progress) = (Instant::now(), Progress::new());
     let (mut samples, mut byte_count) = (Vec::new(), 0);
     let mut stop_signal = std::pin::pin!(stop_signal);
     let mut is_last_poll = false;
     loop {
         for sampler in samplers.iter_mut() {
-            for sample in sampler.read_captures()?.into_iter().filter_map(Sample::from_capture) {
-                byte_count += sample.count_body_bytes();
+            for sample in sampler.read_captures()?.into_iter().filter(|it| !it.is_oversized) {
+                let response = sample.exchange.outcome.received_response();
+                byte_count += sample.exchange.request.body.len();
+                byte_count += response.map_or(0, |response| response.body.len());
                 samples.push(sample);
             }
         }

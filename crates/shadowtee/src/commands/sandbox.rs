@@ -23,6 +23,12 @@ pub struct Arguments {
     command: Command,
 }
 
+impl Arguments {
+    pub fn for_helper(helper: Helper) -> Self {
+        Self { command: Command::Helper { helper } }
+    }
+}
+
 #[derive(clap::Subcommand)]
 enum Command {
     Exec(Box<ExecArguments>),
@@ -215,8 +221,10 @@ impl RefusalCounts {
                     self.add(refusal.destination, refusal.reason, 1)
                 }
                 InterceptorEvent::Stubbed { .. }
+                | InterceptorEvent::TelemetrySent(_)
                 | InterceptorEvent::BodyAwaited { .. }
                 | InterceptorEvent::TimeoutUnexpired { .. }
+                | InterceptorEvent::EmailSent(_)
                 | InterceptorEvent::KafkaConnected
                 | InterceptorEvent::Published { .. }
                 | InterceptorEvent::PacketRefused(_) => {}

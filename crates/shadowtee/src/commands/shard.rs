@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use shadowtee_capture::{SlotTable, Split};
-use shadowtee_cluster::list_log_nodes;
+use shadowtee_cluster::{ControllerClient, list_log_nodes};
 use shadowtee_config::Config;
 use shadowtee_log::{LogClient, LogError, build_group_options};
 use shadowtee_logging::print_diagnostic;
@@ -59,6 +59,15 @@ enum Action {
         #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
         timeout: Duration,
     },
+    /// Declares that log nodes which held the log are gone for good, with their captures.
+    ///
+    /// The controller uses no new, empty shard while its configuration lacks a node that held the log.
+    /// A node that `rebalance --drain` has emptied needs no such declaration.
+    Forget {
+        /// The names of the log nodes.
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+    },
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -66,6 +75,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut config = arguments.config.load()?;
     let admin = ReplicaAdmin::connect(&config, Role::Log, list_log_nodes(&config))?;
     let log = LogClient::new(admin.transport(), &config);
+    let controller = ControllerClient::new(&config, admin.transport());
     match arguments.action {
         Action::List => {}
         Action::Rebalance { drain, timeout } => {
@@ -76,6 +86,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 let options = build_group_options(&config, shard);
                 admin.change_members(&options.name, options.initial_members, timeout).await?;
             }
+            // A controller that is down records them when it returns.
+            _ = controller.record_shard_members().await;
+        }
+        Action::Forget { names } => {
+            controller.forget_log_nodes(names.into_iter().collect()).await?
         }
         Action::Split { shard_count, timeout } => {
             split_shards(&config, &admin, &log, shard_count, timeout).await?;

@@ -8,7 +8,7 @@ use shadowtee_cluster::{ClusterStatus, Run};
 use super::options::{Admin, ConfigOption};
 use super::output::{print_json, print_table};
 use super::replicas::print_replicas;
-use super::run::print_runs;
+use super::run::{print_progress, print_runs};
 
 const MAX_FIELD_ROW_COUNT: usize = 20;
 
@@ -83,6 +83,7 @@ fn print_status(status: &ClusterStatus, runs: &[Run]) -> anyhow::Result<()> {
     });
     print_table(["Worker", "State", "Partitions"], worker_rows)?;
     print_runs(runs)?;
+    print_progress(&status.runs)?;
     let drop_rows = status.masking_drops.iter().flat_map(|(route, drops)| {
         drops.iter().map(|(reason, count)| [route.clone(), reason.to_string(), count.to_string()])
     });

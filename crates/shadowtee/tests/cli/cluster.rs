@@ -210,7 +210,8 @@ fn up_keeps_its_nodes_running_when_a_live_run_needs_the_previous_policy() {
     initialize(directory);
     append_text("shadowtee.toml", "[service.idle]\ncommand = ['true']\nport = 8080\n");
     let supervisor = start_cluster(directory);
-    run(0, &["run", "start", "--candidate", "idle", "--no-control"]);
+    assert_contains(&run(2, &["run", "start", "--candidate", "idle"]), "set replay.control");
+    run(0, &["run", "start", "--candidate", "idle", "--control", "idle"]);
     stop_cluster(supervisor);
     append_text("policy.toml", "[inbound.'GET /added']\nkeep = ['response.id']\n");
     let supervisor = start_cluster(directory);

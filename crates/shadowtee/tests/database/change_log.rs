@@ -166,13 +166,13 @@ async fn an_overlay_that_applies_the_log_equals_a_masked_copy() {
     transactions
         .extend(followed.commit("UPDATE customers SET profile = '{\"z\": \"Zebediah\", \"aa\": 1.50}'; TRUNCATE bookings; INSERT INTO bookings VALUES (2)").await);
     let Followed { fixture, generator, snapshot, .. } = followed;
-    let (lane, copy) = tokio::join!(fixture.start_shadow_on(&snapshot), fixture.start_shadow());
-    let mut stream = lane.database.get_first_database().open_change_stream().await.unwrap();
-    let mut writer = lane.database.get_first_database().open_row_writer().await.unwrap();
+    let (shadow, copy) = tokio::join!(fixture.start_shadow_on(&snapshot), fixture.start_shadow());
+    let mut stream = shadow.database.get_first_database().open_change_stream().await.unwrap();
+    let mut writer = shadow.database.get_first_database().open_row_writer().await.unwrap();
     let (last, others) = transactions.split_last().unwrap();
     writer.apply_logged(others).await.unwrap();
     writer.apply_logged(std::slice::from_ref(last)).await.unwrap();
-    assert_eq!(dump_tables(&lane).await, dump_tables(&copy).await);
+    assert_eq!(dump_tables(&shadow).await, dump_tables(&copy).await);
     assert_eq!(read_rows(&mut stream).await, []);
     assert!(fixture.open_image(&snapshot).await.change_log().is_some());
     generator.stop().await.unwrap();
@@ -230,7 +230,7 @@ async fn a_large_transaction_is_logged_in_parts() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_schema_change_or_a_crash_ends_the_log() {
     let mut followed = Followed::start_on_items().await;
-    let script = "ALTER TABLE items ADD stock int; INSERT INTO items VALUES (1)";
+    let script = "ALTER TABLE items RENAME note TO remark; INSERT INTO items VALUES (1)";
     followed.production.batch_execute(script).await.unwrap();
     assert_eq!(followed.read_through_now().await, None);
 
@@ -248,7 +248,7 @@ async fn a_schema_change_or_a_crash_ends_the_log() {
 #[tokio::test(flavor = "multi_thread")]
 async fn only_the_triggers_of_a_migration_fire_and_only_for_applied_rows() {
     let mut followed = Followed::start_on_items().await;
-    let lane = followed.fixture.start_shadow_on(&followed.snapshot).await;
+    let shadow = followed.fixture.start_shadow_on(&followed.snapshot).await;
     let migration = r#"ALTER TABLE items ADD cents int, ADD stock int DEFAULT 5, ADD CHECK (price < 100);
         CREATE FUNCTION convert() RETURNS trigger LANGUAGE plpgsql
             AS 'BEGIN NEW.cents = 100 * NEW.price; RETURN NEW; END';
@@ -257,27 +257,27 @@ async fn only_the_triggers_of_a_migration_fire_and_only_for_applied_rows() {
         CREATE TRIGGER added AFTER UPDATE ON items FOR EACH ROW EXECUTE FUNCTION record();
         DROP TRIGGER original ON items;
         CREATE TRIGGER original AFTER INSERT ON items FOR EACH ROW EXECUTE FUNCTION record()"#;
-    lane.query(migration).await;
-    let mut stream = lane.database.get_first_database().open_change_stream().await.unwrap();
-    let mut writer = lane.database.get_first_database().open_row_writer().await.unwrap();
+    shadow.query(migration).await;
+    let mut stream = shadow.database.get_first_database().open_change_stream().await.unwrap();
+    let mut writer = shadow.database.get_first_database().open_row_writer().await.unwrap();
     let script = "INSERT INTO items VALUES (1, 2), (2, 0); UPDATE items SET price = 3 WHERE id = 1";
     writer.apply_logged(&followed.commit(script).await).await.unwrap();
     let query = "TABLE items ORDER BY id; SELECT source FROM history ORDER BY id";
     let expected = "1|3|NULL|300|5\n2|0|NULL|NULL|5\noriginal\noriginal\nadded";
-    assert_eq!(lane.query(query).await, expected);
+    assert_eq!(shadow.query(query).await, expected);
 
-    lane.query("UPDATE items SET price = 4").await;
+    shadow.query("UPDATE items SET price = 4").await;
     let rows = read_rows(&mut stream).await;
     assert_eq!(rows.len(), 4);
     writer.undo_rows(&rows).await.unwrap();
-    assert_eq!(lane.query(query).await, expected);
+    assert_eq!(shadow.query(query).await, expected);
 
     let error = writer
         .apply_logged(&followed.commit("UPDATE items SET price = 200 * (id - 1)").await)
         .await;
     assert_contains(&error.unwrap_err().to_string(), "violates check constraint");
-    assert_eq!(lane.query(query).await, expected);
-    lane.query("ALTER TABLE items DROP note").await;
+    assert_eq!(shadow.query(query).await, expected);
+    shadow.query("ALTER TABLE items DROP note").await;
     let error = writer.apply_logged(&followed.commit("INSERT INTO items VALUES (3)").await).await;
     assert_contains(&error.unwrap_err().to_string(), "note");
 }
@@ -314,9 +314,9 @@ async fn check_cut_under_load(programs: &Programs) {
     for (snapshot, transactions) in
         [(&followed.snapshot, first_transactions), (&second, second_transactions)]
     {
-        let lane = followed.fixture.start_shadow_on(snapshot).await;
-        lane.apply_logged(&transactions).await;
-        assert_eq!(lane.query(query).await, query_text(&followed.production, query).await);
+        let shadow = followed.fixture.start_shadow_on(snapshot).await;
+        shadow.apply_logged(&transactions).await;
+        assert_eq!(shadow.query(query).await, query_text(&followed.production, query).await);
     }
 }
 
@@ -335,11 +335,9 @@ async fn the_watermark_of_a_lagging_standby_does_not_pass_the_primarys_commits()
     let mut fixture =
         Fixture::create_with_programs(&find_newest_programs(), ITEMS_SCHEMA, KEEP_ALL_POLICY).await;
     fixture.production.set_parameter("max_slot_wal_keep_size", "1GB").await;
-    fixture.production.execute("GRANT pg_read_all_stats TO reader").await;
     let (standby, production) =
         (fixture.production.start_standby().await, fixture.production.connect().await);
-    // The primary then sends keepalives every half second.
-    standby.set_parameter("wal_receiver_timeout", "1s").await;
+    fixture.builder.config.primary_url = Some(fixture.production.format_url("reader"));
     fixture.builder.config.source_url = Some(standby.format_url("reader"));
     let mut generator = Generator::start(fixture.builder.clone()).await.unwrap();
     // A slot on a standby waits for a record that only an active primary writes.
@@ -372,12 +370,12 @@ async fn a_bulk_change_of_a_table_without_a_key_does_not_scan_it_for_each_row() 
     let changes = "UPDATE readings SET amount = amount + 10; DELETE FROM readings WHERE sensor % 2 = 0;
         UPDATE readings SET amount = amount + 1 WHERE sensor < 9; UPDATE readings SET amount = 5 WHERE sensor = 7";
     let transactions = followed.commit(changes).await;
-    let lane = followed.fixture.start_shadow_on(&followed.snapshot).await;
+    let shadow = followed.fixture.start_shadow_on(&followed.snapshot).await;
     let scan_query =
         "SELECT seq_scan, n_tup_del FROM pg_stat_user_tables WHERE relname = 'readings'";
-    lane.apply_logged(&transactions).await;
+    shadow.apply_logged(&transactions).await;
     let scan_count = wait_until_ok(async || {
-        let counts = lane.query(scan_query).await;
+        let counts = shadow.query(scan_query).await;
         counts
             .strip_suffix("|1500")
             .map(|count| count.parse::<u32>().unwrap())
@@ -386,5 +384,5 @@ async fn a_bulk_change_of_a_table_without_a_key_does_not_scan_it_for_each_row() 
     .await;
     assert!(scan_count < 100, "{scan_count} scans");
     let query = "TABLE readings ORDER BY sensor, amount";
-    assert_eq!(lane.query(query).await, query_text(&followed.production, query).await);
+    assert_eq!(shadow.query(query).await, query_text(&followed.production, query).await);
 }

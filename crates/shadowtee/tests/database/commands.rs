@@ -277,7 +277,11 @@ async fn up_follows_production_from_its_first_generation_once_doctor_has_no_obje
     let read_check = async |cluster: &Cluster| {
         let output = cluster.run_command("doctor --json").await;
         let checks: Vec<Value> = serde_json::from_slice(&output.stdout).unwrap();
-        checks.into_iter().find(|check| check["name"] == "change log").unwrap()
+        let find_check = |name| checks.iter().find(|check| check["name"] == name).unwrap().clone();
+        for check in ["branches", "virtual timers"].map(find_check) {
+            assert_eq!(check["outcome"], "ok", "{check}");
+        }
+        find_check("change log")
     };
     let check = read_check(&cluster).await;
     assert_eq!(check["outcome"], "warning");

@@ -1,9 +1,9 @@
-//! The contract of `Store`, checked against every implementation with a real server.
+//! The contract of `Store`, checked against a real server.
 
 use std::path::PathBuf;
 
 use shadowtee_database::MigrationEffect;
-use shadowtee_replay::{PostgresqlImage, Store, StoreImage};
+use shadowtee_replay::{KeyChange, RedisImage, RedisStore, Store, StoreImage};
 use shadowtee_sandbox::Sandbox;
 use tempfile::TempDir;
 
@@ -22,7 +22,7 @@ pub trait StoreClient: Sized {
 }
 
 struct RunningCopy<C> {
-    store: Box<dyn Store>,
+    store: RedisStore,
     client: C,
     _sandbox: Sandbox,
 }
@@ -31,7 +31,7 @@ fn allocate_directory(parent: &TempDir) -> PathBuf {
     parent.path().join(rand::random::<u64>().to_string())
 }
 
-async fn start_copy<C: StoreClient>(image: &dyn StoreImage, parent: &TempDir) -> RunningCopy<C> {
+async fn start_copy<C: StoreClient>(image: &RedisImage, parent: &TempDir) -> RunningCopy<C> {
     let sandbox = C::create_sandbox().await;
     let store = image.start_copy(&sandbox, &allocate_directory(parent)).await.unwrap();
     RunningCopy { store, client: C::connect(&sandbox).await, _sandbox: sandbox }
@@ -43,7 +43,15 @@ async fn read_effects(store: &dyn Store) -> Option<String> {
     (!effects.is_empty()).then(|| format!("{effects:?}"))
 }
 
-pub async fn check_conformance<C: StoreClient>(image: &dyn StoreImage) {
+/// Restores the keys that have changed since the baseline, as an executor does, and returns those changes.
+pub async fn undo_writes(store: &RedisStore) -> Vec<KeyChange> {
+    let changes = store.take_changes().unwrap();
+    let states = changes.iter().map(|change| (change.key.clone(), change.old_state.clone()));
+    store.set_states(states.collect()).await.unwrap();
+    changes
+}
+
+pub async fn check_conformance<C: StoreClient>(image: &RedisImage) {
     let directory = TempDir::with_prefix("shadowtee-conformance-").unwrap();
     let (mut copy, mut other) =
         tokio::join!(start_copy::<C>(image, &directory), start_copy::<C>(image, &directory));
@@ -58,37 +66,38 @@ pub async fn check_conformance<C: StoreClient>(image: &dyn StoreImage) {
 
 async fn check_reporting(RunningCopy { store, client, .. }: &mut RunningCopy<impl StoreClient>) {
     assert_eq!(client.list_entries().await, "old=first");
-    assert_eq!(read_effects(&**store).await, None, "a read is no effect");
+    assert_eq!(read_effects(store).await, None, "a read is no effect");
     client.set_value("kept", "second").await;
-    let effects = read_effects(&**store).await.unwrap();
+    let effects = read_effects(store).await.unwrap();
     assert!(effects.contains("kept") && effects.contains("second"), "{effects}");
-    assert_eq!(read_effects(&**store).await, None, "a write is reported once");
+    assert_eq!(read_effects(store).await, None, "a write is reported once");
     client.begin_transaction().await;
     client.set_value("aborted", "third").await;
     client.end_transaction(false).await;
-    assert_eq!(read_effects(&**store).await, None, "an aborted write is no effect");
+    assert_eq!(read_effects(store).await, None, "an aborted write is no effect");
 }
 
 async fn check_undo(RunningCopy { store, client, .. }: &mut RunningCopy<impl StoreClient>) {
     client.set_value("kept", "second").await;
     assert_eq!(store.set_baseline().await.unwrap().effects.len(), 1);
-    assert_eq!(read_effects(&**store).await, None);
+    assert_eq!(read_effects(store).await, None);
     for _ in 0..2 {
-        assert!(!store.has_writes());
         client.set_value("new", "fourth").await;
         client.set_value("kept", "fifth").await;
-        assert_contains(&read_effects(&**store).await.unwrap(), "fifth");
+        assert_contains(&read_effects(store).await.unwrap(), "fifth");
         client.set_value("kept", "sixth").await;
         client.delete_entry("old").await;
-        assert_contains(&read_effects(&**store).await.unwrap(), "sixth");
-        assert!(store.has_writes());
-        let writes = store.save_writes();
-        store.undo_writes().await.unwrap();
-        store.redo_writes(writes).await.unwrap();
+        assert_contains(&read_effects(store).await.unwrap(), "sixth");
+        let changes = undo_writes(store).await;
+        let set_states = async |get_state: fn(&KeyChange) -> _| {
+            let states = changes.iter().map(|change| (change.key.clone(), get_state(change)));
+            store.set_states(states.collect()).await.unwrap();
+        };
+        set_states(|change| change.new_state.clone()).await;
         assert_eq!(client.list_entries().await, "kept=sixth new=fourth");
-        store.undo_writes().await.unwrap();
+        set_states(|change| change.old_state.clone()).await;
         assert_eq!(client.list_entries().await, "kept=second old=first");
-        assert_eq!(read_effects(&**store).await, None, "an undo and a redo are no effects");
+        assert_eq!(read_effects(store).await, None, "an undo and a redo are no effects");
     }
 }
 
@@ -97,13 +106,13 @@ async fn check_idleness(RunningCopy { store, client, .. }: &mut RunningCopy<impl
     client.begin_transaction().await;
     client.set_value("late", "seventh").await;
     assert!(!store.is_idle().await.unwrap());
-    assert_eq!(read_effects(&**store).await, None);
+    assert_eq!(read_effects(store).await, None);
     client.end_transaction(true).await;
     assert!(store.is_idle().await.unwrap());
-    assert_contains(&read_effects(&**store).await.unwrap(), "seventh");
+    assert_contains(&read_effects(store).await.unwrap(), "seventh");
 }
 
-async fn check_migration<C: StoreClient>(image: &dyn StoreImage, directory: &TempDir) {
+async fn check_migration<C: StoreClient>(image: &RedisImage, directory: &TempDir) {
     let sandbox = C::create_sandbox().await;
     let migration = image.start_migration(&sandbox, &allocate_directory(directory)).await.unwrap();
     C::connect(&sandbox).await.set_value("old", "migrated").await;
@@ -111,57 +120,12 @@ async fn check_migration<C: StoreClient>(image: &dyn StoreImage, directory: &Tem
     let effects = migrated_image.migration_effects();
     assert!(matches!(effects, [MigrationEffect::DataChange { row_count: 1, .. }]), "{effects:?}");
     assert_eq!(image.migration_effects(), []);
+    let migrated_image = (&*migrated_image as &dyn std::any::Any).downcast_ref().unwrap();
     let RunningCopy { store, mut client, _sandbox } =
-        start_copy::<C>(&*migrated_image, directory).await;
+        start_copy::<C>(migrated_image, directory).await;
     store.set_baseline().await.unwrap();
     client.delete_entry("old").await;
-    read_effects(&*store).await.unwrap();
-    store.undo_writes().await.unwrap();
+    read_effects(&store).await.unwrap();
+    undo_writes(&store).await;
     assert_eq!(client.list_entries().await, "old=migrated");
-}
-
-struct PostgresqlClient(tokio_postgres::Client);
-
-impl StoreClient for PostgresqlClient {
-    async fn create_sandbox() -> Sandbox {
-        create_sandbox().await
-    }
-
-    async fn connect(sandbox: &Sandbox) -> Self {
-        Self(connect_in_sandbox(sandbox, "app").await.unwrap())
-    }
-
-    async fn list_entries(&mut self) -> String {
-        let query = "SELECT string_agg(name || '=' || value, ' ' ORDER BY name) FROM entries";
-        query_text(&self.0, query).await
-    }
-
-    async fn set_value(&mut self, name: &str, value: &str) {
-        let statement =
-            "INSERT INTO entries VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET value = $2";
-        self.0.execute(statement, &[&name, &value]).await.unwrap();
-    }
-
-    async fn delete_entry(&mut self, name: &str) {
-        self.0.execute("DELETE FROM entries WHERE name = $1", &[&name]).await.unwrap();
-    }
-
-    async fn begin_transaction(&mut self) {
-        query_text(&self.0, "BEGIN").await;
-    }
-
-    async fn end_transaction(&mut self, is_committed: bool) {
-        query_text(&self.0, if is_committed { "COMMIT" } else { "ROLLBACK" }).await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn postgresql_conforms() {
-    let script = "SET ROLE app; CREATE TABLE entries (name text PRIMARY KEY, value text);
-                  INSERT INTO entries VALUES ('old', 'first')";
-    let Fixture { builder, directory, production: _production } =
-        Fixture::create(script, KEEP_ALL_POLICY).await;
-    let snapshot = builder.create_snapshot().await.unwrap();
-    let image = PostgresqlImage::open(&snapshot, &builder.config, directory.path()).await.unwrap();
-    check_conformance::<PostgresqlClient>(&image).await;
 }

@@ -97,7 +97,7 @@ async fn count_rows_until_end(followed: &mut Followed, script: &str) -> Option<u
     has_ended.then(|| transactions.iter().map(|transaction| transaction.changes.len()).sum())
 }
 
-async fn reload_follower(followed: &mut Followed) {
+pub async fn reload_follower(followed: &mut Followed) {
     followed.snapshot = followed.generator.create_snapshot().await.unwrap();
     let generation = followed.snapshot.to_generation(None);
     followed.reader = followed.fixture.builder.store.open_change_log_reader(&generation).unwrap();
@@ -140,17 +140,17 @@ async fn a_type_that_changes_while_the_node_is_stopped_masks_no_earlier_value() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_log_ends_when_a_table_gains_or_loses_a_partition() {
+async fn the_log_ends_when_a_table_gains_or_loses_rows_that_it_cannot_have() {
     let script = "SET ROLE app; CREATE TABLE events (id int PRIMARY KEY) PARTITION BY RANGE (id);
         CREATE TABLE first PARTITION OF events FOR VALUES FROM (0) TO (10);
+        CREATE TABLE large PARTITION OF events FOR VALUES FROM (100) TO (MAXVALUE);
+        INSERT INTO large SELECT generate_series(100, 100100);
         CREATE TABLE third (id int PRIMARY KEY); INSERT INTO third VALUES (20)";
     let mut followed = Followed::start(&find_system_programs(), script, KEEP_ALL_POLICY).await;
     assert_eq!(count_rows_until_end(&mut followed, "INSERT INTO events VALUES (1)").await, None);
     for change in [
-        "CREATE TABLE second PARTITION OF events FOR VALUES FROM (10) TO (20);
-         INSERT INTO events VALUES (2), (10)",
         "ALTER TABLE events ATTACH PARTITION third FOR VALUES FROM (20) TO (30)",
-        "DROP TABLE first",
+        "DROP TABLE large",
     ] {
         assert_eq!(count_rows_until_end(&mut followed, change).await, Some(0), "{change}");
         reload_follower(&mut followed).await;
@@ -186,13 +186,22 @@ async fn the_rows_of_a_rewrite_are_not_logged_again_for_a_table_without_a_key() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the log has the rows twice")]
 async fn a_rewrite_is_noticed_in_the_transaction_that_reloads_a_table_of_fixed_width() {
     let programs = find_system_programs();
     let mut followed = Followed::start(&programs, KEYLESS_SCHEMA, KEEP_ALL_POLICY).await;
     let script = format_reload("counts") + &format_rewrite("counts");
     let row_count = count_rows_until_end(&mut followed, &script).await;
     assert_eq!(row_count, Some(0), "the log has the rows twice");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rewrite_is_noticed_after_a_later_truncation_of_a_table_of_fixed_width() {
+    let programs = find_system_programs();
+    let mut followed = Followed::start(&programs, KEYLESS_SCHEMA, KEEP_ALL_POLICY).await;
+    let append = "BEGIN; TRUNCATE counts; COMMIT; INSERT INTO counts VALUES (1)";
+    assert_eq!(count_rows_until_end(&mut followed, append).await, None);
+    let script = format!("BEGIN; {} COMMIT; TRUNCATE counts", format_rewrite("counts"));
+    assert_eq!(count_rows_until_end(&mut followed, &script).await, Some(0));
 }
 
 #[tokio::test(flavor = "multi_thread")]

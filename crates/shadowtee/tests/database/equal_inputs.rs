@@ -1,74 +1,55 @@
-//! A lane can give both sides, and each of its rounds, the same database state.
+//! A private database gives both sides, and each round, the same database state.
 
-use shadowtee_capture::{ColumnSchema, TableSchema};
 use shadowtee_database::MigrationObserver;
 
 use crate::change_log::Followed;
 use crate::fixture::*;
 
 #[tokio::test(flavor = "multi_thread")]
-async fn sequences_of_every_kind_and_the_transaction_counter_are_aligned_without_autovacuum() {
-    let script = "SET ROLE app; CREATE SEQUENCE tickets MAXVALUE 999 CYCLE;
-        CREATE SEQUENCE countdown INCREMENT -1";
-    let fixture = Fixture::create(script, KEEP_ALL_POLICY).await;
-    let snapshot = fixture.builder.create_snapshot().await.unwrap();
-    let sides =
-        tokio::join!(fixture.start_shadow_on(&snapshot), fixture.start_shadow_on(&snapshot));
-    let (sides, mut sessions) = ([sides.0, sides.1], Vec::new());
-    for side in &sides {
-        sessions.push(side.database.get_first_database().open_setup_session().await.unwrap());
-        wait_until_ok(async || {
-            let value = side.query("SHOW autovacuum").await;
-            (value == "off").then_some(()).ok_or(value)
-        })
-        .await;
-    }
-    let query = "SELECT nextval('tickets'), nextval('countdown'), txid_current()";
-    for _ in 0..5 {
-        sides[0].query(query).await;
-    }
-    let values = sessions[0].read_sequences().await.unwrap();
-    for session in &sessions {
-        session.set_sequences(&values, 0).await.unwrap();
-    }
-    assert_eq!(sides[0].query(query).await, sides[1].query(query).await);
+async fn a_setup_session_turns_autovacuum_off_and_finds_an_open_write() {
+    let fixture =
+        Fixture::create("SET ROLE app; CREATE TABLE items (id int)", KEEP_ALL_POLICY).await;
+    let shadow = fixture.start_shadow().await;
+    let database = shadow.database.get_first_database();
+    let session = database.open_setup_session().await.unwrap();
+    wait_until_ok(async || {
+        let value = shadow.query("SHOW autovacuum").await;
+        (value == "off").then_some(()).ok_or(value)
+    })
+    .await;
+    let client = shadow.connect().await;
+    client.batch_execute("BEGIN; INSERT INTO items VALUES (1)").await.unwrap();
+    assert!(session.has_uncommitted_write().await.unwrap());
+    client.batch_execute("COMMIT").await.unwrap();
+    wait_until_ok(async || {
+        (!session.has_uncommitted_write().await.unwrap())
+            .then_some(())
+            .ok_or("a write is open".to_owned())
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_migrations_trigger_is_undone_with_its_transaction_and_ignores_a_patch() {
+async fn a_migrations_trigger_is_undone_with_its_transaction() {
     let mut followed = Followed::start_on_items().await;
-    let lane = followed.fixture.start_shadow_on(&followed.snapshot).await;
+    let shadow = followed.fixture.start_shadow_on(&followed.snapshot).await;
     let migration = "ALTER TABLE items ADD cents int; CREATE TABLE totals AS SELECT 0 AS count;
         CREATE FUNCTION convert() RETURNS trigger LANGUAGE plpgsql AS
             'BEGIN NEW.cents = 100 * NEW.price; UPDATE totals SET count = count + 1; RETURN NEW; END';
         CREATE TRIGGER convert BEFORE INSERT OR UPDATE ON items FOR EACH ROW EXECUTE FUNCTION convert()";
-    lane.query(migration).await;
-    let database = lane.database.get_first_database();
+    shadow.query(migration).await;
+    let database = shadow.database.get_first_database();
     let mut stream = database.open_change_stream().await.unwrap();
     let mut writer = database.open_row_writer().await.unwrap();
     let transactions = followed.commit("INSERT INTO items VALUES (1, 2)").await;
     let query = "SELECT cents FROM items; TABLE totals";
     writer.apply_labeled(&transactions[0], 7).await.unwrap();
-    assert_eq!(lane.query(query).await, "200\n1");
+    assert_eq!(shadow.query(query).await, "200\n1");
     let reported = stream.read_committed().await.unwrap().transactions;
     assert_eq!(Vec::from_iter(reported.iter().map(|it| it.label)), [Some(7)]);
     writer.undo_rows(&reported[0].changes).await.unwrap();
-    assert_eq!(lane.query(query).await, "0");
+    assert_eq!(shadow.query(query).await, "0");
     assert_eq!(stream.read_committed().await.unwrap().transactions, []);
-
-    writer.apply_labeled(&transactions[0], 7).await.unwrap();
-    let columns =
-        ["id", "cents"].map(|name| ColumnSchema { name: name.into(), ..Default::default() });
-    let table = TableSchema {
-        schema: "public".into(),
-        name: "items".into(),
-        columns: columns.into(),
-        partition_name: None,
-        has_unenforced_constraint: false,
-    };
-    let session = database.open_setup_session().await.unwrap();
-    session.update_column(&table, &[Some("1".into())], None, &Some("500".into())).await.unwrap();
-    assert_eq!(lane.query(query).await, "500\n1");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -89,34 +70,4 @@ async fn a_replaced_sequence_returns_to_its_range_unless_it_would_repeat_a_key()
         let migrated = Shadow::start(&image, fixture.directory.path()).await;
         assert_eq!(migrated.query("SELECT nextval('orders_id_seq')").await, expected);
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_patch_replaces_the_value_that_the_change_stream_has_reported() {
-    let script =
-        "SET ROLE app; CREATE TABLE hosts (id int, code char(4), address inet, is_up bool)";
-    let fixture = Fixture::create(script, KEEP_ALL_POLICY).await;
-    let shadow = fixture.start_shadow().await;
-    shadow.query("INSERT INTO hosts VALUES (1, 'a', '192.0.2.1', true)").await;
-    let session = shadow.database.get_first_database().open_setup_session().await.unwrap();
-    for (name, old_value, new_value) in [
-        ("code", "a   ", "b   "),
-        ("code", "a   ", "c   "),
-        ("address", "192.0.2.1", "192.0.2.2"),
-        ("is_up", "true", "false"),
-    ] {
-        let columns =
-            ["id", name].map(|name| ColumnSchema { name: name.into(), ..Default::default() });
-        let (schema, name) = ("public".into(), "hosts".into());
-        let table = TableSchema {
-            schema,
-            name,
-            columns: columns.into(),
-            partition_name: None,
-            has_unenforced_constraint: false,
-        };
-        let [key, old_value, new_value] = ["1", old_value, new_value].map(|text| Some(text.into()));
-        session.update_column(&table, &[key], Some(&old_value), &new_value).await.unwrap();
-    }
-    assert_eq!(shadow.query("TABLE hosts").await, "1|b   |192.0.2.2|f");
 }

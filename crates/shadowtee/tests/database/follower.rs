@@ -137,7 +137,8 @@ async fn reloads_after_a_schema_change_a_rewrite_or_a_lost_slot() {
 
     production
         .batch_execute(
-            "ALTER TABLE customers ADD nickname text; UPDATE customers SET nickname = 'Rocinante'",
+            "ALTER TABLE customers ADD nickname text; ALTER TABLE customers RENAME born TO birthday;
+             UPDATE customers SET nickname = 'Rocinante'",
         )
         .await
         .unwrap();
@@ -152,7 +153,7 @@ async fn reloads_after_a_schema_change_a_rewrite_or_a_lost_slot() {
 
     // Neither of these is in the stream.
     for change in [
-        "ALTER TABLE queue ADD priority int DEFAULT 7",
+        "ALTER TABLE queue ADD priority int DEFAULT 7, ALTER id SET STATISTICS 5",
         "ALTER TABLE queue ALTER priority TYPE int USING priority + 1",
     ] {
         production.batch_execute(change).await.unwrap();
@@ -249,7 +250,7 @@ async fn never_becomes_a_synchronous_standby() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn reloads_after_a_failover_that_keeps_the_slot() {
+async fn reloads_after_a_failover_that_keeps_the_slot_and_loses_a_commit() {
     let script = "SET ROLE app; CREATE TABLE items (id int PRIMARY KEY)";
     let mut followed = Followed::start(&find_system_programs(), script, KEEP_ALL_POLICY).await;
     let standby = followed.fixture.production.start_standby().await;
@@ -275,6 +276,36 @@ async fn reloads_after_a_failover_that_keeps_the_slot() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_log_continues_after_the_promotion_of_a_standby_that_has_the_slot() {
+    let script = "SET ROLE app; CREATE TABLE items (id int PRIMARY KEY)";
+    let mut followed = Followed::start(&find_newest_programs(), script, KEEP_ALL_POLICY).await;
+    let standby = followed.fixture.production.start_standby().await;
+    // A slot on a standby waits for a record that only an active primary writes.
+    let log_snapshots = async {
+        loop {
+            query_text(&followed.production, "SELECT pg_log_standby_snapshot(), pg_sleep(0.1)")
+                .await;
+        }
+    };
+    tokio::select! {
+        () = standby.execute("SELECT pg_create_logical_replication_slot('shadowtee', 'test_decoding')") => {}
+        () = log_snapshots => unreachable!(),
+    }
+    assert_eq!(followed.commit("INSERT INTO items VALUES (1)").await.len(), 1);
+    followed.generator.stop().await.unwrap();
+    wait_until_ok(async || {
+        let rows = query_text(&standby.connect().await, "TABLE items").await;
+        (rows == "1").then_some(()).ok_or(rows)
+    })
+    .await;
+    standby.execute("SELECT pg_promote()").await;
+    followed.production = standby.connect().await;
+    followed.fixture.builder.config.source_url = Some(standby.format_url("reader"));
+    followed.generator = Generator::start(followed.fixture.builder.clone()).await.unwrap();
+    assert_eq!(followed.commit("INSERT INTO items VALUES (2)").await.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn follows_partitions_whose_keys_repeat_in_each_other() {
     let script = "SET ROLE app;
         CREATE TABLE events (id int, region text, count int) PARTITION BY LIST (lower(region));
@@ -289,10 +320,10 @@ async fn follows_partitions_whose_keys_repeat_in_each_other() {
     .await;
     let changes = "UPDATE west SET count = 7 WHERE id = 1; DELETE FROM west WHERE id = 2";
     let transactions = followed.commit(changes).await;
-    let lane = followed.fixture.start_shadow_on(&followed.snapshot).await;
-    lane.apply_logged(&transactions).await;
+    let shadow = followed.fixture.start_shadow_on(&followed.snapshot).await;
+    shadow.apply_logged(&transactions).await;
     let query = "TABLE events ORDER BY region, id";
-    assert_eq!(lane.query(query).await, "1|east|0\n2|east|0\n1|west|7");
+    assert_eq!(shadow.query(query).await, "1|east|0\n2|east|0\n1|west|7");
 
     let masker = Masker::new(&Key::from_bytes([7; 32]), &Policy::default());
     let problems = list_follow_problems(&followed.fixture.builder.config, &masker).await.unwrap();

@@ -6,6 +6,8 @@ use rustix::process::Signal;
 use serde_json::json;
 use shadowtee_config::Config;
 use shadowtee_database::{ChangeLogBatch, SnapshotStore};
+use shadowtee_log::{FileClient, LogClient};
+use shadowtee_rpc::{Role, Transport};
 
 use crate::cluster::{find_processes, wait_until};
 use crate::fixture::{assert_contains, find_files_containing, query_text, wait_until_ok};
@@ -144,7 +146,7 @@ fn a_run_outlasts_a_lost_slot_and_a_schema_change_and_teardown_removes_everythin
 }
 
 #[test]
-fn a_run_continues_after_the_snapshot_node_has_lost_its_files() {
+fn a_run_continues_after_a_generation_is_lost_on_the_snapshot_node_and_in_the_log() {
     let mut fixture = RunFixture::start("");
     let directory = fixture.cluster.path().to_owned();
     let restart_node = |fixture: &mut RunFixture, damage: &dyn Fn()| {
@@ -153,6 +155,17 @@ fn a_run_continues_after_the_snapshot_node_has_lost_its_files() {
         fixture.start_snapshot_node();
     };
     let remove_store = |name| fs::remove_dir_all(directory.join(name).join("snapshots")).unwrap();
+    let config = Config::load(&directory.join("shadowtee.toml")).unwrap();
+    let transport = Transport::new(Role::Admin, config.cluster.credentials_directory.as_deref());
+    let delete_replicas = |fixture: &RunFixture| {
+        let generations = fixture.list_generations();
+        fixture.runtime.block_on(async {
+            let client = FileClient::new(&LogClient::new(transport.as_ref().unwrap(), &config));
+            for generation in generations {
+                client.delete_file(&format!("{}.snapshot", generation.timestamp.0)).await.unwrap();
+            }
+        });
+    };
     fixture.wait_for_stderr("first", "generation 1 is ready");
 
     // The worker has a copy of generation 1. It cannot get generation 2, which has a damaged file.
@@ -160,6 +173,7 @@ fn a_run_continues_after_the_snapshot_node_has_lost_its_files() {
     fixture.cluster.stop_process("first", Signal::KILL);
     let second = fixture.wait_for_generation(2);
     fixture.post("older", &["/visit", "/visit"]);
+    delete_replicas(&fixture);
     let damaged_path = second.directory.join("data/PG_VERSION");
     restart_node(&mut fixture, &|| fs::write(&damaged_path, "99\n").unwrap());
     fixture.wait_for_generation(3);
@@ -170,10 +184,13 @@ fn a_run_continues_after_the_snapshot_node_has_lost_its_files() {
     // No machine has a generation that precedes this session.
     assert!(fixture.cluster.stop_process("second", Signal::TERM));
     fixture.post("orphan", &["/visit", "/visit"]);
+    delete_replicas(&fixture);
     restart_node(&mut fixture, &|| ["data", "worker-data"].into_iter().for_each(remove_store));
     fixture.cluster.start_worker("first");
     fixture.wait_for_generation(4);
     fixture.post("newer", &["/visit"]);
+    // `run stop --wait` gives up on a partition that has failed three times and not started again yet.
+    fixture.wait_for_verdicts("1", 3);
     fixture.cluster.read_output(&["run", "stop", "--wait"]);
     let ledger = &fixture.cluster.read_json(&["report"])["ledger"];
     assert_eq!(
@@ -194,7 +211,9 @@ fn a_migration_runs_once_per_generation_although_the_sandboxes_are_replaced() {
     fixture.post("shopper", &["/visit"]);
     fixture.wait_for_verdicts("2", 1);
     let worker_id = fixture.cluster.get_process_id("first");
-    find_processes(worker_id, "interceptor")[0].send_signal(Signal::KILL);
+    // The state servers' sandboxes, which make no calls, precede the executors'.
+    let interceptors = find_processes(worker_id, "sandbox helper interceptor");
+    interceptors.iter().max_by_key(|process| process.pid).unwrap().send_signal(Signal::KILL);
     fixture.wait_for_stderr("first", "starting again on new overlays");
     fixture.post("shopper", &["/visit"]);
     assert_eq!(fixture.wait_for_verdicts("2", 2), ["shopper match"; 2]);
@@ -215,7 +234,7 @@ fn a_migration_runs_once_per_generation_although_the_sandboxes_are_replaced() {
 }
 
 #[test]
-fn another_machine_reads_the_change_log_until_the_snapshot_node_has_crashed() {
+fn another_machine_reads_the_change_log_across_a_restart_and_a_crash_of_the_snapshot_node() {
     let mut fixture = RunFixture::start(FOLLOW);
     let config = Config::load(&fixture.cluster.path().join("workers.toml")).unwrap();
     let generation = fixture.wait_for_generation(1);
@@ -235,9 +254,10 @@ fn another_machine_reads_the_change_log_until_the_snapshot_node_has_crashed() {
     assert_eq!(fixture.list_generations().len(), 1);
 
     fixture.cluster.stop_process("snapshot", Signal::KILL);
+    fixture.execute(RAISE_PRICES);
     fixture.start_snapshot_node();
-    wait_for_batch(&fixture, |batch| batch.has_ended);
-    fixture.wait_for_generation(2);
+    wait_for_batch(&fixture, |batch| batch.transactions.len() == 1 && !batch.has_ended);
+    assert_eq!(fixture.list_generations().len(), 1);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use shadowtee_audit::{DatabaseSample, FindingKind, check_policy, read_har, suggest_policy};
 use shadowtee_config::DatabaseConfig;
 use shadowtee_masking::{Action, ColumnType, Direction, Key, Masker, Policy};
-use shadowtee_testing::assert_contains;
+use shadowtee_testing::{assert_contains, remove_selector};
 
 use crate::fixture::find_system_programs;
 use crate::production::Production;
@@ -45,9 +45,9 @@ async fn a_draft_and_its_check_cover_the_tables_of_a_named_database() {
     let policy = suggest_policy(&[], Some(&database), &[]).await.unwrap();
     assert_contains(&policy, "[table.\"sales:public.orders\"]");
     assert_eq!(list_errors(&policy).await, "", "{policy}");
-    assert_contains(&list_errors(&policy.replace("\"stage\",", "")).await, "orders_stage_check");
+    assert_contains(&list_errors(&remove_selector(&policy, "stage")).await, "orders_stage_check");
     assert_contains(
-        &list_errors(&policy.replace("\"buyer\",", "")).await,
+        &list_errors(&remove_selector(&policy, "buyer")).await,
         "sales:public.orders.buyer",
     );
 }
@@ -76,13 +76,21 @@ async fn a_suggested_policy_passes_the_check_and_each_mistake_fails_it() {
     );
     assert_eq!(list_errors(&policy).await, [], "{policy}");
 
-    for (selector, replacement, expected_kind, expected_subject) in [
-        ("\"stage\",", "", FindingKind::ViolatedConstraint, "orders_stage_check"),
-        ("\"buyer\",", "", FindingKind::BrokenJoin, "orders.buyer"),
-        ("\"details.sku\"", "\"details.skew\"", FindingKind::UnusedRule, "details.skew"),
-        ("[table.\"orders\"]", "[table.\"order\"]", FindingKind::UnusedRule, "matches no table"),
+    for (edited_policy, expected_kind, expected_subject) in [
+        (remove_selector(&policy, "stage"), FindingKind::ViolatedConstraint, "orders_stage_check"),
+        (remove_selector(&policy, "buyer"), FindingKind::BrokenJoin, "orders.buyer"),
+        (
+            policy.replace("\"details.sku\"", "\"details.skew\""),
+            FindingKind::UnusedRule,
+            "details.skew",
+        ),
+        (
+            policy.replace("[table.\"orders\"]", "[table.\"order\"]"),
+            FindingKind::UnusedRule,
+            "matches no table",
+        ),
     ] {
-        let errors = list_errors(&policy.replace(selector, replacement)).await;
+        let errors = list_errors(&edited_policy).await;
         assert!(
             errors.iter().any(
                 |error| error.kind == expected_kind && error.message.contains(expected_subject)

@@ -6,9 +6,10 @@ use redis::aio::MultiplexedConnection;
 use shadowtee_diff::{Effect, WriteValue};
 use shadowtee_sandbox::Sandbox;
 
-use crate::conformance::{StoreClient, check_conformance};
+use crate::conformance::{StoreClient, check_conformance, undo_writes};
 use crate::fixture::{assert_contains, wait_until_ok};
 use crate::redis_fixture::*;
+use shadowtee_replay::Store;
 
 const KEEP_ALL_POLICY: &str = "redis.'{*name}'.keep = ['key.name', 'value', 'value.*', 'score']";
 const SCRIPT: &str = "SET text a EX 1000
@@ -162,7 +163,7 @@ async fn an_execution_reports_its_net_changes_which_an_undo_reverts() {
             (&["LTRIM missing 0 9"], "missing: arguments=[0 9] type=none"),
             (&["LREM list 0 z"], "list: removed=[z]"),
             (&["LREM list 0 c", "RPUSH list c;LREM list 0 c"], "list: removed=[c]"),
-            (&["EXPIRE text 5 NX", "LTRIM list 0 9", "PERSIST hash", "LPOP missing"], ""),
+            (&["EXPIRE text 5 NX", "LTRIM list 0 9", "PERSIST hash", "SPOP missing"], ""),
             (
                 &["EXPIRE new 5;SETEX new 60 b", "SETEX new 60 b;EXPIRE new 5 NX"],
                 "new: type=string value=b ttl_ms=60000",
@@ -177,10 +178,10 @@ async fn an_execution_reports_its_net_changes_which_an_undo_reverts() {
         ] {
             for script in scripts {
                 copy.start_execution(time, time).await;
-                assert!(!copy.store.has_unlogged_access());
+                assert!(copy.store.take_accessed_keys().is_empty());
                 assert_eq!(copy.execute_script(script).await, expected, "{script} on {program:?}");
-                assert!(copy.store.has_unlogged_access());
-                copy.store.undo_writes().await.unwrap();
+                assert!(!copy.store.take_accessed_keys().is_empty());
+                undo_writes(&copy.store).await;
                 assert_eq!(copy.describe_state().await, initial_state, "{script} on {program:?}");
                 copy.store.read_commits().await.unwrap();
             }
@@ -189,10 +190,8 @@ async fn an_execution_reports_its_net_changes_which_an_undo_reverts() {
             &copy.execute_script("FLUSHDB;HSET hash x 1").await,
             "hash: type=hash fields={x=1}",
         );
-        assert_contains(
-            &copy.store.undo_writes().await.unwrap_err().to_string(),
-            "flushdb cannot be undone",
-        );
+        undo_writes(&copy.store).await;
+        assert_eq!(copy.describe_state().await, initial_state, "FLUSHDB on {program:?}");
     }
 }
 
@@ -214,18 +213,22 @@ async fn keys_expire_on_the_virtual_clock_without_an_effect_and_return_when_it_g
             run_command::<Vec<String>>(&mut copy.client, "MGET text short").await,
             ["a", "b"]
         );
+        // This expiry is read only after the clock has gone back.
+        copy.start_execution(later_time, time).await;
+        assert_eq!(run_command::<u64>(&mut copy.client, "EXISTS text short").await, 0);
+        copy.start_execution(time, later_time).await;
+        assert_eq!(copy.store.read_commits().await.unwrap().effects.len(), 0);
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn concurrent_writes_are_commands_with_their_time_to_live_and_an_expiry_is_none() {
+async fn writes_have_their_time_to_live_and_an_expiry_is_none() {
     for program in list_server_programs() {
         let fixture = RedisFixture::create(&program, SCRIPT, KEEP_ALL_POLICY).await;
         let mut copy = fixture.start_copy(&fixture.create_image().await).await;
         let script =
             "SETEX new 60 b\nEVAL redis.call('expire','hash',9) 0\nUNLINK list set\nSET new c NX";
-        let expected = "new: command=set value=b ttl_ms=60000; hash: command=pexpireat ttl_ms=9000; \
-                        list: command=unlink; set: command=unlink";
+        let expected = "hash: ttl_ms=9000; list: type=none; new: type=string value=b ttl_ms=60000; set: type=none";
         assert_eq!(copy.execute_script(script).await, expected);
         copy.sandbox.set_clock(SystemTime::now() + Duration::from_secs(2000), None);
         wait_until_ok(async || {
@@ -238,43 +241,80 @@ async fn concurrent_writes_are_commands_with_their_time_to_live_and_an_expiry_is
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn concurrent_writes_have_a_fields_time_to_live_and_removals_that_found_nothing() {
+async fn writes_have_a_fields_time_to_live_and_removals_that_found_nothing() {
     let [_, valkey] = list_server_programs();
     let fixture = RedisFixture::create(&valkey, SCRIPT, KEEP_ALL_POLICY).await;
     let mut copy = fixture.start_copy(&fixture.create_image().await).await;
     for (script, expected) in [
-        ("HEXPIRE hash 30 FIELDS 1 x", "command=hpexpireat arguments=[FIELDS 1 x] ttl_ms=30000"),
+        ("HEXPIRE hash 30 FIELDS 1 x", "arguments=[FIELDS 1 x] ttl_ms=30000"),
         ("HSETEX hash PX 9000 FIELDS 1 y 3", "arguments=[PXAT FIELDS 1 y 3] ttl_ms=9000"),
-        ("DEL missing", "missing: command=del"),
+        ("DEL missing", "missing: type=none"),
     ] {
         assert_contains(&copy.execute_script(script).await, expected);
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_concurrent_conditional_write_is_reported_once_whether_or_not_its_key_exists() {
+async fn a_conditional_write_is_reported_once_whether_or_not_its_key_exists() {
     for program in list_server_programs() {
         let fixture = RedisFixture::create(&program, SCRIPT, KEEP_ALL_POLICY).await;
         let mut copy = fixture.start_copy(&fixture.create_image().await).await;
         for (template, existing_key, expected) in [
-            ("EXPIRE {} 900", "hash", "pexpireat ttl_ms=900000"),
-            ("GETEX {} PERSIST", "text", "persist ttl_ms=null"),
-            ("GETEX {} EX 900", "text", "pexpireat ttl_ms=900000"),
-            ("SET {} b XX EX 900", "text", "set value=b ttl_ms=900000"),
-            ("SET {} c XX", "text", "set value=c arguments=[XX]"),
-            ("GETDEL {}", "text", "del"),
-            ("EXPIRE {} 0", "hash", "unlink"),
-            ("LREM {} 0 a", "list", "lrem removed=[a] arguments=[0]"),
-            ("ZADD {} XX 2 a", "zset", "zadd added=[{member=a score=2}] arguments=[XX]"),
-            ("ZREMRANGEBYSCORE {} 0 5", "zset", "zremrangebyscore arguments=[0 5]"),
-            ("XTRIM {} MAXLEN 0", "stream", "xtrim arguments=[MAXLEN 0]"),
+            ("EXPIRE {} 900", "hash", "ttl_ms=900000"),
+            ("GETEX {} PERSIST", "text", "ttl_ms=null"),
+            ("GETEX {} EX 900", "text", "ttl_ms=900000"),
+            ("SET {} b XX EX 900", "text", "value=b"),
+            ("SET {} c XX", "text", "value=c"),
+            ("GETDEL {}", "text", "type=none"),
+            ("EXPIRE {} 0", "hash", "type=none"),
+            ("LREM {} 0 a", "list", "removed=[a]"),
+            ("ZADD {} XX 2 a", "zset", "added=[{member=a score=2}]"),
+            ("ZREMRANGEBYSCORE {} 0 5", "zset", "type=none"),
+            ("XTRIM {} MAXLEN 0", "stream", ": "),
         ] {
             for key in [existing_key, "missing"] {
                 let actual = copy.execute_script(&template.replace("{}", key)).await;
-                assert_eq!(actual, format!("{key}: command={expected}"), "{program:?}");
+                let is_one_write = actual.starts_with(key) && !actual.contains(';');
+                assert!(
+                    is_one_write && actual.contains(expected),
+                    "{template}: {actual} on {program:?}"
+                );
+                undo_writes(&copy.store).await;
             }
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_write_of_the_servers_table_is_reported_even_if_it_finds_nothing() {
+    let [_, valkey] = list_server_programs();
+    let fixture = RedisFixture::create(&valkey, SCRIPT, KEEP_ALL_POLICY).await;
+    let image = fixture.create_image().await;
+    let mut copy = fixture.start_copy(&image).await;
+    for (line, expected) in [
+        ("HGETDEL missing FIELDS 1 a", "fields={a=null}"),
+        ("HGETDEL hash FIELDS 1 absent", "fields={absent=null}"),
+        ("HGETDEL hash FIELDS 1 x", "x=null}"),
+        ("HGETEX missing EX 9 FIELDS 1 a", "cache hgetex missing"),
+        ("HGETEX hash EX 900 FIELDS 1 y", "ttl_ms=900000"),
+        ("HEXPIRE hash 9 FIELDS 1 absent", "cache hexpire hash"),
+        ("SET absent b IFEQ a", "value=b"),
+        ("SETEX text 900 c", "value=c"),
+        ("SET text b IFEQ c", "value=b"),
+        ("DELIFEQ text b", "text: "),
+        ("DELIFEQ lock a", "lock: "),
+        ("COPY absent other", "cache copy absent"),
+        ("INCRBYFLOAT sum 1.5", "value=1.5"),
+        ("SMOVE set other absent", "absent]"),
+        ("XACK stream group 99-1", "cache xack stream"),
+        ("XDEL stream 99-1", "[99-1]"),
+        ("XGROUP DESTROY stream absent", "cache xgroup stream"),
+    ] {
+        let effects = copy.execute_script(line).await;
+        assert_contains(&effects, expected);
+    }
+    let reads = "GET a;HGETEX hash FIELDS 1 y;SORT a;BITFIELD a GET u8 0;XINFO STREAM stream";
+    assert_eq!(copy.execute_script(reads).await, "");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -307,7 +347,7 @@ async fn a_small_hash_or_set_keeps_its_order_in_a_copy_and_after_an_undo() {
             assert_eq!(names, ["z", "x", "y"], "{command}");
         }
         copy.execute_script("DEL hash set").await;
-        copy.store.undo_writes().await.unwrap();
+        undo_writes(&copy.store).await;
     }
 }
 
@@ -324,13 +364,21 @@ async fn a_snapshot_does_not_order_the_tokens_of_integers_by_their_values() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "TOKEN-11")]
 async fn a_trim_and_a_pop_of_a_missing_list_have_equal_effects() {
     let fixture = RedisFixture::create(&list_server_programs()[0], "", KEEP_ALL_POLICY).await;
     let mut copy = fixture.start_copy(&fixture.create_image().await).await;
-    let expected = copy.execute_script("LTRIM missing 10 -1").await;
-    let actual = copy.execute_script("LPOP missing 10").await;
-    assert_eq!(actual.is_empty(), expected.is_empty(), "TOKEN-11");
+    for (trim, pop) in [
+        ("LTRIM missing 10 -1", "LPOP missing 10"),
+        ("LTRIM missing 0 -2", "RPOP missing"),
+        ("ZREMRANGEBYRANK missing 0 2", "ZPOPMIN missing 3"),
+        ("ZREMRANGEBYRANK missing -3 -1", "ZPOPMAX missing 3"),
+    ] {
+        undo_writes(&copy.store).await;
+        let expected = copy.execute_script(trim).await;
+        undo_writes(&copy.store).await;
+        assert_contains(&expected, "arguments=");
+        assert_eq!(copy.execute_script(pop).await, expected);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -348,11 +396,6 @@ async fn a_refused_setting_and_a_full_copy_are_errors() {
 
     fixture.config_mut().settings.insert("unknown-directive".into(), "1".into());
     let (image, sandbox) = (fixture.create_image().await, create_redis_sandbox().await);
-    let result = shadowtee_replay::StoreImage::start_copy(
-        &image,
-        &sandbox,
-        &fixture.directory.path().join("copy"),
-    )
-    .await;
+    let result = image.start_copy(&sandbox, &fixture.directory.path().join("copy")).await;
     assert_contains(&result.err().unwrap().to_string(), "unknown-directive");
 }

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use redis::aio::MultiplexedConnection;
 use redis::{AsyncConnectionConfig, FromRedisValue, RedisConnectionInfo};
 use shadowtee_config::{DatabaseConfig, RedisConfig};
-use shadowtee_replay::{RedisImage, Store, StoreImage};
+use shadowtee_replay::{RedisImage, RedisStore};
 use shadowtee_sandbox::{Sandbox, SandboxSpec};
 use shadowtee_snapshot::SnapshotBuilder;
 use tempfile::TempDir;
@@ -85,7 +85,7 @@ pub struct RedisFixture {
 
 /// A copy in its own sandbox, with a service's connection to it.
 pub struct RedisCopy {
-    pub store: Box<dyn Store>,
+    pub store: RedisStore,
     pub client: MultiplexedConnection,
     pub sandbox: Sandbox,
 }

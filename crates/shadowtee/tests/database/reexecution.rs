@@ -1,6 +1,5 @@
-//! Requests that the concurrent replay cannot decide: their rows race, or others have changed them.
+//! Requests whose rows race, or have been changed by others.
 
-use std::fs;
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -71,7 +70,7 @@ fn a_counter_that_sessions_change_in_another_order_is_no_mismatch_and_a_wrong_on
 }
 
 #[test]
-fn a_session_replay_continues_with_the_rows_that_another_session_displaced() {
+fn a_session_continues_with_the_rows_that_another_session_displaced() {
     let fixture = RunFixture::start("");
     fixture.cluster.read_output(&["run", "start", "--candidate", "faulty"]);
     for (count, session) in [(2, "first"), (4, "second")] {
@@ -110,7 +109,7 @@ fn list_kinds(verdicts: Vec<String>) -> Vec<String> {
 }
 
 #[test]
-fn a_lane_has_the_rows_of_another_writer_in_a_live_run_and_in_a_later_replay() {
+fn a_request_has_the_rows_of_another_writer_in_a_live_run_and_in_a_later_replay() {
     let fixture = RunFixture::start(FOLLOW);
     read_changing_prices(&fixture);
     assert_eq!(list_kinds(fixture.wait_for_verdicts("1", 4)), ["match"; 4]);
@@ -142,7 +141,7 @@ fn without_a_change_log_the_rows_of_another_writer_are_inconclusive() {
 }
 
 #[test]
-fn a_lane_shows_a_request_the_time_at_which_production_got_it() {
+fn a_request_sees_the_time_at_which_production_got_it() {
     let fixture = RunFixture::start(FOLLOW);
     fixture.execute("INSERT INTO blobs VALUES (2, (now() + interval '3 s')::text)");
     fixture.post("customer", &["/offers"]);
@@ -154,11 +153,11 @@ fn a_lane_shows_a_request_the_time_at_which_production_got_it() {
 }
 
 #[test]
-fn a_killed_lane_is_replaced_and_causes_no_mismatch() {
+fn a_killed_executor_is_replaced_and_causes_no_mismatch() {
     let fixture = RunFixture::start(FOLLOW);
     read_changing_prices(&fixture);
     fixture.wait_for_verdicts("1", 4);
-    // The lane's sandboxes are the last that the worker started.
+    // An executor's sandboxes are the last that the worker started.
     let interceptors = find_processes(fixture.worker_id, "sandbox helper interceptor");
     interceptors.iter().max_by_key(|process| process.pid).unwrap().send_signal(Signal::KILL);
     read_changing_prices(&fixture);
@@ -181,31 +180,20 @@ fn a_random_value_that_a_service_writes_as_it_starts_is_noise_and_a_constant_is_
 }
 
 #[test]
-fn a_lane_whose_database_stays_paused_causes_no_mismatch() {
+fn a_state_server_that_stays_paused_is_replaced_and_causes_no_mismatch() {
     let fixture = RunFixture::start(&format!("{FOLLOW}replay.request_timeout = '3s'"));
     fixture.cluster.read_output(&["run", "stop", "--wait"]);
     fixture.cluster.read_output(&["run", "start", "--candidate", "lagging"]);
     fixture.post("visitor", &["/visit"]);
     fixture.wait_for_verdicts("2", 1);
 
-    let processes = find_processes(fixture.worker_id, "");
-    let get_network = |pid: u32| fs::read_link(format!("/proc/{pid}/ns/net")).ok();
-    let is_candidate_lane = |server: &&ProcessHandle| {
-        let sandbox =
-            || processes.iter().filter(|it| get_network(it.pid) == get_network(server.pid));
-        let read_environment = |pid: u32| fs::read_to_string(format!("/proc/{pid}/environ"));
-        // Only a lane has further sessions, which prepare and undo its executions.
-        sandbox().filter(|it| it.command_line.starts_with("postgres: shadowtee_admin")).count() > 1
-            && sandbox()
-                .flat_map(|it| read_environment(it.pid))
-                .any(|it| it.contains("HOLD_SECONDS"))
-    };
     let is_server = |process: &&ProcessHandle| {
         process.command_line.split(' ').next().is_some_and(|path| path.ends_with("/postgres"))
     };
-    // The worker's own sessions continue, but the service gets no new one.
-    processes.iter().filter(is_server).find(is_candidate_lane).unwrap().send_signal(Signal::STOP);
+    // The worker's own sessions continue, but the services get no new one.
+    let processes = find_processes(fixture.worker_id, "");
+    processes.iter().filter(is_server).max_by_key(|it| it.pid).unwrap().send_signal(Signal::STOP);
     fixture.post("visitor", &["/visit"]);
     assert_eq!(fixture.wait_for_verdicts("2", 2), ["visitor match"; 2]);
-    fixture.wait_for_stderr("first", "restarting the candidate");
+    fixture.wait_for_stderr("first", "the database accepted no connection");
 }

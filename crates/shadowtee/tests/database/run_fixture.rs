@@ -89,6 +89,15 @@ impl RunFixture {
                 "",
             ),
             ("unsalted", &[("STARTUP_QUERY", "INSERT INTO blobs VALUES (9, 0)")], ""),
+            ("seeding", &[("STARTUP_QUERY", "INSERT INTO blobs VALUES (7)")], ""),
+            (
+                "self_migrating",
+                &[(
+                    "STARTUP_QUERY",
+                    "ALTER TABLE blobs ADD size int; INSERT INTO blobs VALUES (7)",
+                )],
+                "",
+            ),
             ("lagging", &[("HOLD_SECONDS", "0.4")], ""),
             ("delayed", &[("HOLD_SECONDS", "0.6")], ""),
             (

@@ -175,9 +175,9 @@ async fn reads_and_follows_tables_whose_functions_rely_on_the_search_path() {
 
     let insert = r#"SET search_path = public, "Text Tools"; INSERT INTO users VALUES (2, 'ü')"#;
     let transactions = followed.commit(insert).await;
-    let lane = followed.fixture.start_shadow_on(&followed.snapshot).await;
-    lane.apply_logged(&transactions).await;
-    assert_eq!(lane.query("SELECT plain FROM users ORDER BY id").await, "e\nu");
+    let shadow = followed.fixture.start_shadow_on(&followed.snapshot).await;
+    shadow.apply_logged(&transactions).await;
+    assert_eq!(shadow.query("SELECT plain FROM users ORDER BY id").await, "e\nu");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -226,19 +226,25 @@ async fn the_token_of_a_number_at_the_limit_of_its_type_fits_the_type() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "invalid byte sequence")]
 async fn copies_an_sql_ascii_database_with_bytes_that_are_not_utf8() {
-    let mut fixture = Fixture::create("", "").await;
+    let mut fixture = Fixture::create("", "table.notes.keep = ['content', 'title']").await;
     let statement = "CREATE DATABASE legacy TEMPLATE template0 ENCODING SQL_ASCII LOCALE 'C'";
     fixture.production.execute(statement).await;
     let client = fixture.production.connect_to("legacy").await.unwrap();
     client
-        .batch_execute(r"CREATE TABLE notes AS SELECT E'caf\351'::text AS content")
+        .batch_execute(r"CREATE TABLE notes AS SELECT E'caf\351'::text AS content, 'thé' AS title, E'Z\351bediah' AS author")
         .await
         .unwrap();
     let url = fixture.production.format_url("reader").replace("/shop", "/legacy");
     fixture.builder.config.source_url = Some(url);
-    fixture.builder.create_snapshot().await.unwrap();
+    let snapshot = fixture.builder.create_snapshot().await.unwrap();
+    assert_eq!(find_files_containing(snapshot.directory(), "bediah").len(), 0);
+    // Each value follows a header byte that has its length. The token has the 8 bytes of the name.
+    let stored_row = b"\x0bcaf\xe9\x0bth\xc3\xa9\x13";
+    assert!(snapshot.manifest().files.iter().any(|file| {
+        let content = std::fs::read(snapshot.get_data_directory().join(&file.path)).unwrap();
+        memchr::memmem::find(&content, stored_row).is_some()
+    }));
 }
 
 #[tokio::test(flavor = "multi_thread")]

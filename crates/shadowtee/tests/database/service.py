@@ -53,6 +53,13 @@ QUERIES = {
                    SELECT content::int + 1000 * :is_first FROM blobs WHERE id = 5""",
     # Is cached for as long as the process runs.
     "/price": f"SELECT price + {SURCHARGE} FROM items",
+    "/scratch": rf"""CREATE TEMP TABLE scratch AS TABLE items;
+                    SELECT FROM pg_sleep(0.3) \gset
+                    SELECT sum(price) + {SURCHARGE} FROM scratch""",
+    "/clear": f"TRUNCATE visits; SELECT sum(price) + {SURCHARGE} FROM items",
+    # With STARTUP_QUERY, it needs the row that the start has written.
+    "/seeded": "SELECT sum(price) FROM items"
+    + (", blobs WHERE blobs.id = 7" if "STARTUP_QUERY" in os.environ else ""),
     "/fill": "INSERT INTO blobs VALUES (1, repeat('x', 4000000)); SELECT 0",
     # Returns how much the total changed during the request.
     "/hold": r"""SELECT sum(price) AS before FROM items \gset

@@ -10,7 +10,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::fixture::*;
 
-/// `accounts` has one row on each page, and enough pages for two chunks.
+/// `accounts` has one row on each page, and enough pages for two parts.
 const BANK: &str = "
     SET ROLE app;
     CREATE TABLE accounts (id int PRIMARY KEY, balance int, padding text) WITH (fillfactor = 10);
@@ -64,6 +64,12 @@ async fn is_consistent_across_streams_on_a_primary_and_a_standby() {
                 shadow.query("SELECT count(*), sum(balance), max(balance) FROM accounts").await;
             assert_eq!(totals, format!("17000|0|{count}"));
             assert!(count > previous_count);
+            let ids =
+                shadow.query("SELECT id FROM accounts WHERE id % 17000 > 1 ORDER BY ctid").await;
+            assert!(
+                ids.lines().map(|id| id.parse::<u32>().unwrap()).is_sorted(),
+                "the rows are reordered"
+            );
             previous_count = count;
             assert_eq!(fixture.builder.progress.get_report().row_count, 17000 + count);
         }

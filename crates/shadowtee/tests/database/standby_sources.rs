@@ -129,3 +129,18 @@ async fn a_snapshot_from_a_busy_standby_is_repeated_after_a_lock_conflict() {
     // The first transaction snapshot did not have the order.
     assert_eq!(shadow.query("SELECT count(*) FROM sales").await, "1");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_of_a_lagging_standby_waits_for_the_primarys_commits() {
+    let script = "SET ROLE app; CREATE TABLE levels AS SELECT 0 AS level";
+    let mut fixture = Fixture::create(script, KEEP_ALL_POLICY).await;
+    let standby = fixture.production.start_standby().await;
+    standby.set_parameter("recovery_min_apply_delay", "8s").await;
+    fixture.builder.config.source_url = Some(standby.format_url("reader"));
+    for (level, primary_url) in [("1", None), ("2", Some(fixture.production.format_url("reader")))]
+    {
+        fixture.builder.config.primary_url = primary_url;
+        fixture.production.execute(&format!("UPDATE levels SET level = {level}")).await;
+        assert_eq!(fixture.start_shadow().await.query("TABLE levels").await, level);
+    }
+}

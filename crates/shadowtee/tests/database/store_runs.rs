@@ -124,7 +124,6 @@ fn assert_passes_gate(cluster: &Cluster, run: &str) {
 
 /// `url` leads to the copy, which `settings` configures.
 fn check_redis_run(program: &Program, server: &Path, url: &str, settings: &str) {
-    /// More than the matches of a route that are executed again.
     const ONLINE_COUNT: usize = 40;
     let runtime = Runtime::new().unwrap();
     let production = runtime.block_on(RedisProduction::start(server, PROFILE));
@@ -136,8 +135,6 @@ fn check_redis_run(program: &Program, server: &Path, url: &str, settings: &str) 
     let cluster = start_run(program, &urls, &[("REDIS_URL", url)], &settings);
     cluster.post("profile", &[&format!("/profile?email={EMAIL}")]);
     cluster.post("miss", &["/menu"]);
-    // The concurrent replay keeps the order of requests that are further apart than `reorder_window`.
-    std::thread::sleep(std::time::Duration::from_millis(300));
     // The faulty variant differs only on what the other session has cached.
     cluster.post("hit", &["/menu"]);
     cluster.post("add", &["/add", "/add"]);
@@ -163,11 +160,12 @@ fn check_redis_run(program: &Program, server: &Path, url: &str, settings: &str) 
     assert_passes_gate(&cluster, "2");
 
     cluster.replay_again("faulty");
-    let expected = ["profile mismatch", "hit state", "add mismatch", "checkout mismatch"];
+    let expected = ["profile mismatch", "hit mismatch", "add mismatch", "checkout mismatch"];
     assert_eq!(list_others("3"), [&expected[..], &["user7 mismatch"; ONLINE_COUNT]].concat());
     let expected = [
         "POST /add cache write cart:{owner} fields.quantity changed",
         "POST /checkout cache write cart:{owner} missing",
+        "POST /menu body.total changed",
         "POST /profile cache write views:profile extra",
         "POST /online cache write online:{} ttl_ms changed",
     ];
@@ -189,7 +187,7 @@ fn the_writes_of_ioredis_to_valkey_over_tls_are_compared() {
 
 /// `shop` is followed. `billing` is on its server, and `ledger` on another.
 #[test]
-fn a_generation_has_several_databases_and_a_lane_decides_nothing_that_its_redis_lacks() {
+fn a_request_gets_several_databases_and_the_redis_keys_of_its_session() {
     let (runtime, programs) = (Runtime::new().unwrap(), find_system_programs());
     let (first, second, redis) = runtime.block_on(async {
         let (first, second) =
@@ -235,10 +233,10 @@ fn a_generation_has_several_databases_and_a_lane_decides_nothing_that_its_redis_
         ("REDIS_URL", "redis://cache.test"),
     ];
     let cluster = start_run(&find_python_program(), &urls, &shadow_urls, &settings);
-    // Only a lane has this row.
+    // Only the change log has this row.
     runtime.block_on(first.execute("INSERT INTO items VALUES (1, 100)"));
     cluster.post("total", &["/total"]);
-    // The faulty variant differs only if the cart exists, as it does not in a lane.
+    // The faulty variant differs only if the cart exists.
     cluster.post("add", &["/add", "/add"]);
     for database in ["billing", "ledger", "neither"] {
         cluster.post(database, &[&format!("/invoice?email={EMAIL}&wrong={database}")]);

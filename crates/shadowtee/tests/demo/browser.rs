@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 
+use fantoccini::wd::PrintConfiguration;
 use fantoccini::{Client, ClientBuilder, Locator};
 use hyper_util::client::legacy::connect::HttpConnector;
 use rustix::process::Signal;
@@ -70,6 +71,13 @@ impl Browser {
 
     pub async fn read_text(&self, xpath: &str) -> String {
         self.find(xpath).await.text().await.unwrap()
+    }
+
+    /// Prints the current page on A4 paper, and returns the number of pages of the PDF.
+    pub async fn count_printed_pages(&self) -> usize {
+        let document = self.client.print(PrintConfiguration::default()).await.unwrap();
+        let text = String::from_utf8_lossy(&document);
+        text.matches("/Type /Page").count() - text.matches("/Type /Pages").count()
     }
 
     pub async fn count_elements(&self, selector: &str) -> usize {

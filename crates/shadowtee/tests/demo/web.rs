@@ -122,6 +122,8 @@ async fn check_pages_in_browser(demo: &Demo, ui: &Ui, run: &str) {
     browser.click("//a[contains(., '/v1/charges repeated')]").await;
     assert_contains(&browser.read_text("//h2[.='Request']/following-sibling::pre").await, MARKUP);
     assert_eq!(browser.count_elements("img, b").await, 0);
+    let card = browser.read_text("//pre/span[@class='masked'][string-length() = 16]").await;
+    assert!(card.bytes().all(|byte| byte.is_ascii_digit()) && card != "4242424242424242", "{card}");
     let calls = browser.read_text("//table[@class='sides']//tr[th='calls']/td[3]").await;
     assert_eq!(calls.matches("/v1/charges").count(), 2, "{calls}");
     let session = browser.read_text("//h2[.='Session']/following-sibling::table").await;
@@ -141,7 +143,7 @@ async fn check_pages_in_browser(demo: &Demo, ui: &Ui, run: &str) {
     assert_eq!(report["differences"].as_array().unwrap().len(), 0);
 
     browser.click("//button[.='Revoke']").await;
-    browser.find("//a[contains(., '/v1/charges repeated')]").await;
+    browser.find("//h3/a[contains(., '/v1/charges repeated')]").await;
     assert_contains(
         &run_expecting(1, &mut demo.build_command(&["report", "--run", run, "--check"])),
         "repeated",
@@ -160,4 +162,7 @@ async fn check_pages_in_browser(demo: &Demo, ui: &Ui, run: &str) {
         &browser.read_text("//h2[.='Agents']/following-sibling::table").await,
         report["run"]["masking_fingerprint"].as_str().unwrap(),
     );
+    // Run 1 has the demo's three regressions.
+    browser.client.goto(&format!("{}/runs/1/sign-off.html", ui.url)).await.unwrap();
+    assert!((1..=3).contains(&browser.count_printed_pages().await));
 }

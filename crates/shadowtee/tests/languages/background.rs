@@ -2,7 +2,8 @@
 //!
 //! Each server in `programs/background` answers one-byte commands with a line: `t` with the time in
 //! milliseconds, `w` after a timed wait of 50 ms, and `j` at once. After `j`, a job passes through
-//! other threads, Redis and the interceptor, and then sends a second line.
+//! other threads, Redis and the interceptor, and then sends a second line. A digit starts the same
+//! job after that many sleeps of 700 ms.
 //!
 //! `JOB_COUNT=10000` with `--nocapture` measures the false idle rate and the cost of a check.
 
@@ -17,6 +18,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use crate::late_work::check_late_jobs;
 use crate::scenario::get_program_path;
 use crate::support::*;
 use crate::to_text;
@@ -25,7 +27,7 @@ const DEFAULT_JOB_COUNT: usize = 300;
 const FINISHED_LINE: &[u8] = b"finished\n";
 
 /// Reads no byte beyond the line.
-async fn read_line(stream: &mut TcpStream) -> String {
+pub async fn read_line(stream: &mut TcpStream) -> String {
     let mut line = String::new();
     loop {
         match timeout(TIMEOUT, stream.read_u8()).await.unwrap().unwrap() {
@@ -40,13 +42,18 @@ async fn send_command(stream: &mut TcpStream, command: u8) -> String {
     read_line(stream).await
 }
 
-async fn check_server(command: &[&str], mounts: &[&Path]) {
-    let config = ServiceConfig {
+pub fn build_service_config(command: &[&str], mounts: &[&Path]) -> ServiceConfig {
+    ServiceConfig {
         command: command.iter().map(|&word| word.into()).collect(),
         mounts: mounts.iter().map(Into::into).collect(),
         port: 80,
         ..ServiceConfig::default()
-    };
+    }
+}
+
+async fn check_server(command: &[&str], mounts: &[&Path]) {
+    let config = build_service_config(command, mounts);
+    check_late_jobs(&config).await;
     for clock_start in [Some(parse_time(PAST_TIME)), None] {
         let egress = format!("origins = ['http://pay.test']{REDIS}");
         let spec = SandboxSpec { clock_start, ..build_sandbox_spec(&egress) };

@@ -5,6 +5,7 @@ mod background;
 #[allow(dead_code)]
 #[path = "../sandbox/canaries.rs"]
 mod canaries;
+mod late_work;
 mod scenario;
 #[allow(dead_code)]
 #[path = "../sandbox/support.rs"]

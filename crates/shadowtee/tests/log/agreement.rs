@@ -18,7 +18,7 @@ async fn a_report_lists_the_fields_that_the_policy_does_not_classify() {
     let settings = "[service.v2]\ncommand = ['true']\nport = 80\n[replay]\ncandidate = 'v2'";
     let mut cluster = start_cluster(settings).await;
     let tee = cluster.start_host("agent-1").await;
-    let output = cluster.run(&["run", "start", "--no-control"]).await;
+    let output = cluster.run(&["run", "start", "--control=v2"]).await;
     assert!(output.status.success(), "{output:?}");
     copy_request(&tee, 0, 0);
     let fields = wait_until_ok(async || {

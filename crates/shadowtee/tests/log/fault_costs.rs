@@ -96,7 +96,7 @@ async fn a_report_counts_the_estimate_of_a_lost_host_and_shows_the_bound() {
     let settings = "[storage]\nclosing_lag = '2s'\nproducer_timeout = '2s'\n\
                     [replay]\ncandidate = 'v2'\n[service.v2]\ncommand = ['true']\nport = 8080";
     let mut cluster = start_cluster(settings).await;
-    let output = cluster.run(&["run", "start", "--no-control"]).await;
+    let output = cluster.run(&["run", "start", "--control=v2"]).await;
     assert!(output.status.success(), "{output:?}");
     wait_for_ticks(&cluster, Duration::from_secs(1)).await;
     let traffic = Traffic::start(&[cluster.start_host("agent-1").await], 1);

@@ -8,6 +8,7 @@ mod cluster;
 mod crashes;
 mod exits;
 mod fault_costs;
+mod files;
 mod gaps;
 mod gateway;
 mod large;

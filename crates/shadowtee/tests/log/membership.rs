@@ -5,7 +5,7 @@ use shadowtee_testing::{allocate_address, wait_until_ok};
 use crate::cluster::Cluster;
 use crate::traffic::*;
 
-async fn rebalance(cluster: &Cluster, drained_names: &[&str]) -> Result<Value, String> {
+pub async fn rebalance(cluster: &Cluster, drained_names: &[&str]) -> Result<Value, String> {
     let mut arguments = vec!["shard", "rebalance", "--json", "--timeout", "100s"];
     arguments.extend(drained_names.iter().flat_map(|name| ["--drain", name]));
     let output = cluster.run(&arguments).await;

@@ -76,6 +76,7 @@ pub async fn build_commit(cluster: &Cluster, partition: PartitionId, range: Time
         previous_cursor: range.after,
         cursor: range.through,
         verdicts: Vec::new(),
+        attachments: Vec::new(),
         summary: Default::default(),
         drops: Default::default(),
     };

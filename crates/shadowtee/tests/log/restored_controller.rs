@@ -24,7 +24,7 @@ fn change_disk(cluster: &mut Cluster, script: &str) {
 async fn start_run(cluster: &Cluster, start: Timestamp) -> Result<u64, String> {
     let end = cluster.log.get_cluster_time().await.unwrap().to_string();
     let start = start.to_string();
-    let arguments = ["run", "start", "--no-control", "--json", "--from", &start, "--to", &end];
+    let arguments = ["run", "start", "--control=v2", "--json", "--from", &start, "--to", &end];
     let output = cluster.run(&arguments).await;
     let run = serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap_or_default();
     run["id"].as_u64().ok_or_else(|| String::from_utf8_lossy(&output.stderr).into())
@@ -102,7 +102,6 @@ async fn a_restored_controller_takes_the_kill_switch_from_an_agent() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "copying is enabled")]
 async fn a_restored_controller_keeps_the_kill_switch_without_an_agent() {
     let mut cluster = start_cluster(SETTINGS).await;
     change_disk(&mut cluster, "cp -a controller backup");
@@ -111,4 +110,9 @@ async fn a_restored_controller_keeps_the_kill_switch_without_an_agent() {
     change_disk(&mut cluster, "rm -r controller && mv backup controller");
     cluster.apply_settings().await;
     assert!(!cluster.get_status().await.is_capture_enabled, "copying is enabled");
+
+    assert!(cluster.run(&["apply", "--enable"]).await.status.success());
+    change_disk(&mut cluster, "rm -r controller");
+    cluster.apply_settings().await;
+    assert!(cluster.get_status().await.is_capture_enabled, "the log has kept the kill switch");
 }

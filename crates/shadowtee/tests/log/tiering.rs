@@ -325,7 +325,8 @@ async fn objects_that_are_damaged_on_every_replica_expire_and_the_ledger_balance
     }
 
     // The third replica is down, so the leader cannot know yet that its copies are lost too.
-    LOG_NODES.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    cluster.stop(LOG_NODES[2], Signal::KILL);
+    cluster.stop(LOG_NODES[0], Signal::KILL);
     for (index, name) in LOG_NODES.iter().enumerate() {
         for (file_name, bytes) in read_copies_before(&cluster, name, through) {
             let path = get_object_directory(&cluster, name).join(file_name);
@@ -337,7 +338,11 @@ async fn objects_that_are_damaged_on_every_replica_expire_and_the_ledger_balance
         }
     }
     cluster.edit_config(|text| text.replace("tier_after", "retention_age = '3s'\ntier_after"));
-    LOG_NODES[..2].iter().for_each(|name| cluster.spawn(name));
+    // Two replicas that restart together would wait for the third.
+    cluster.spawn(LOG_NODES[0]);
+    cluster.log.with_timeout(TIMEOUT).get_shard_statuses().await.unwrap();
+    cluster.stop(LOG_NODES[1], Signal::KILL);
+    cluster.spawn(LOG_NODES[1]);
     let worker = create_client(&cluster.config, Role::Worker).with_timeout(TIMEOUT);
     for commit in &commits {
         assert_eq!(worker.commit(commit).await.unwrap(), CommitOutcome::Committed);

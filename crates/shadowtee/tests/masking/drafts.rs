@@ -1,6 +1,8 @@
 //! A draft keeps nothing personal, renames nothing of the service's, and passes its own check.
 
 use serde_json::{Value, json};
+use shadowtee_capture::{Exchange, Failure, Outcome, Request};
+use shadowtee_masking::{Direction, Key, Masker, Policy};
 
 use crate::policy::find_action;
 use crate::{MASK_JSON, Workspace};
@@ -310,12 +312,30 @@ fn under_an_unknown_subject_a_draft_keeps_only_states_and_bookkeeping() {
 }
 
 #[test]
-#[should_panic(expected = "the draft has the customer's domain")]
 fn a_draft_names_no_customers_own_domain() {
     let workspace = Workspace::create();
     workspace.write_har([build_entry("https://fairweather.test/hook", &json!({}))]);
     let policy = workspace.draft_policy("--outbound-har a.har");
     assert!(!policy.contains("fairweather"), "the draft has the customer's domain");
+    let request = Request {
+        method: "POST".into(),
+        authority: "fairweather.test".into(),
+        target: "/hook".into(),
+        ..Request::default()
+    };
+    let exchange = Exchange { request, outcome: Outcome::Failure(Failure::Reset) };
+    let mut masker = Masker::new(&Key::from_bytes([7; 32]), &Policy::parse(&policy).unwrap());
+    let masked = masker.mask_exchange(Direction::Outbound, &exchange).unwrap().request;
+    assert!(!masked.authority.contains("fairweather") && masked.target == "/hook", "{policy}");
+
+    let body = json!({"callback": "https://hooks.fairweather.test/hook"});
+    workspace.write_file(
+        "in.har",
+        json!({"log": {"entries": [build_entry("https://shop.test/a", &body)]}}).to_string(),
+    );
+    workspace.write_har([build_entry("https://hooks.fairweather.test/hook", &json!({}))]);
+    let policy = workspace.draft_policy("--har in.har --outbound-har a.har");
+    assert!(!policy.contains("fairweather"), "{policy}");
 }
 
 #[test]
@@ -344,8 +364,14 @@ fn a_draft_keeps_a_number_in_a_path_only_if_it_is_the_key_of_a_record() {
         ("hooks/9f86d081884c7d659a2feaa0c55ad015", json!({}), false),
         ("invitations/6d92078a-8246-4ba4-ae5b-76104861e7dc", json!({}), false),
         ("invitations/17", json!({}), true),
-        ("orders/483920", json!({}), true),
-        ("orders/6d92078a-8246-4ba4-ae5b-76104861e7dc", json!({}), true),
+        ("orders/483920", json!({"order_id": 483_001}), true),
+        ("receipts/483920", json!({"invoice_id": 483_920}), true),
+        ("archives/2026", json!({}), true),
+        (
+            "orders/6d92078a-8246-4ba4-ae5b-76104861e7dc",
+            json!({"order_id": "0b1c9f3e-52d7-4c1a-9e64-a3f7c2d81b5e"}),
+            true,
+        ),
         ("orders/48392017", json!({"order_id": 48_390_000}), true),
         ("orders/507f1f77bcf86cd799439011", json!({"_id": "507f1f77bcf86cd799439011"}), true),
     ] {
@@ -365,17 +391,70 @@ fn a_draft_lists_no_parameter_of_a_location_under_the_route_that_sends_it() {
     let workspace = Workspace::create();
     workspace.write_har([creation, lookup]);
     let policy = workspace.draft_policy("--har a.har");
-    assert_eq!(policy.matches("path.order_id").count(), 1, "{policy}");
+    let parsed = Policy::parse(&policy).unwrap();
+    let expected = ("inbound.\"GET /orders/{order_id}\"", vec!["path", "order_id"]);
+    assert_eq!(Vec::from_iter(parsed.list_kept_fields()), [expected], "{policy}");
 }
 
 #[test]
-#[should_panic(expected = "ROUTE-3")]
+fn a_draft_keeps_no_credential_that_is_a_short_number_in_a_path() {
+    let workspace = Workspace::create();
+    workspace.write_har([build_entry("https://shop.test/downloads/482913", &json!({}))]);
+    let policy = workspace.draft_policy("--har a.har");
+    assert_ne!(find_action(&policy, "path.download_id"), Some("keep"));
+}
+
+#[test]
+fn a_draft_masks_what_a_later_request_has_beyond_the_samples() {
+    let workspace = Workspace::create();
+    let body = json!({
+        "quantity": 2, "product_id": 48_392, "has_diabetes": true,
+        "stock": { "48392": null }, "deliveries": { "90210": null }, "options": { "size": null },
+    });
+    let mut entry = build_entry("https://shop.test/orders", &json!({}));
+    entry["request"]["method"] = "POST".into();
+    entry["request"]["postData"] =
+        json!({ "mimeType": "application/json", "text": body.to_string() });
+    workspace.write_har([entry]);
+    let policy = workspace.draft_policy("--har a.har");
+    let mut masker = Masker::new(&Key::from_bytes([7; 32]), &Policy::parse(&policy).unwrap());
+    let body = json!({
+        "quantity": "for Fairweather", "product_id": 51_207, "has_diabetes": true,
+        "stock": { "51207": null }, "deliveries": { "941103": null }, "options": { "size": null, "position": null },
+    });
+    let request = Request {
+        method: "POST".into(),
+        target: "/orders".into(),
+        headers: [("content-type", "application/json")].into_iter().collect(),
+        body: body.to_string().into_bytes().into(),
+        ..Request::default()
+    };
+    let exchange = Exchange { request, outcome: Outcome::Failure(Failure::Reset) };
+    let masked = masker.mask_exchange(Direction::Inbound, &exchange).unwrap().request.body;
+    let masked = str::from_utf8(&masked).unwrap();
+    let texts = ["Fairweather", "diabetes", "941103", "position", ":51207", "\"51207\"", "size"];
+    let stored_texts = Vec::from_iter(texts.into_iter().filter(|text| masked.contains(text)));
+    assert_eq!(stored_texts, [":51207", "\"51207\"", "size"], "{policy}");
+}
+
+#[test]
+fn a_draft_redacts_special_category_data_whose_tokens_can_be_enumerated() {
+    let workspace = Workspace::create();
+    let body = json!({ "hiv_status": "pos", "diagnosis": "schizophrenia", "diagnosis_id": 7 });
+    workspace.write_har([build_entry("https://shop.test/forms", &body)]);
+    let policy = workspace.draft_policy("--har a.har");
+    let actions = ["hiv_status", "diagnosis", "diagnosis_id"]
+        .map(|key| find_action(&policy, &format!("request.{key}")));
+    assert_eq!(actions, ["redact", "tokenize", "tokenize"].map(Some), "{policy}");
+}
+
+#[test]
 fn a_draft_keeps_no_credential_that_is_a_uuid_in_a_path() {
     let workspace = Workspace::create();
     let url = "https://shop.test/downloads/6d92078a-8246-4ba4-ae5b-76104861e7dc";
     workspace.write_har([build_entry(url, &json!({}))]);
     let policy = workspace.draft_policy("--har a.har");
-    assert_ne!(find_action(&policy, "path.download_id"), Some("keep"), "ROUTE-3");
+    assert_ne!(find_action(&policy, "path.download_id"), Some("keep"));
 }
 
 #[test]
@@ -391,4 +470,71 @@ fn a_draft_keeps_a_subject_that_is_a_users_key_and_the_provider_of_a_webhook() {
         assert_eq!(find_action(&policy, "claim.sub"), Some(expected), "{policy}");
         assert!(policy.contains("POST /webhooks/stripe"), "{policy}");
     }
+}
+
+#[test]
+fn a_draft_has_at_most_30_decisions_and_keeps_only_words_in_the_other_labels() {
+    let names = "brand carrier category channel class color cuisine currency direction encoding environment \
+        format frequency kind language layout level locale method mode operation packaging period phase plan \
+        platform priority processor protocol provider role scope slot stage status step strategy theme";
+    let build_body = |value: &dyn Fn(usize) -> String| -> Value {
+        names.split_whitespace().enumerate().map(|(index, name)| (name, value(index))).collect()
+    };
+    let workspace = Workspace::create();
+    let body = build_body(&|index| {
+        if index == 37 {
+            "Xq7".into()
+        } else if index == 36 {
+            String::new()
+        } else {
+            format!("new{index}")
+        }
+    });
+    workspace.write_har([build_entry("https://shop.test/orders", &body)]);
+    let policy = workspace.draft_policy("--har a.har");
+    let headers = Vec::from_iter(policy.lines().filter(|line| line.starts_with("[decision.")));
+    assert_eq!((headers.len(), headers[0]), (30, "[decision.theme]"), "{policy}");
+    let count_stored = |value: &str| {
+        workspace
+            .mask_by_draft("POST /orders", &build_body(&|_| value.into()))
+            .matches(value)
+            .count()
+    };
+    assert_eq!(["Fairweather", "pending"].map(count_stored), [30, 38], "{policy}");
+
+    workspace
+        .write_file("policy.toml", policy.replace("action = \"keep\"", "action = \"tokenize\""));
+    assert_eq!(["Fairweather", "pending"].map(count_stored), [0, 8], "{policy}");
+}
+
+#[test]
+fn a_draft_replaces_an_addresses_country_and_fixed_label_with_valid_constants() {
+    let build_body = |country: &str, scheme: &str| json!({"address": {"country": country, "scheme": scheme, "floor": "garden", "city": "Reading"}});
+    let workspace = Workspace::create();
+    workspace.write_har((0..12).map(|index| {
+        build_entry(
+            "https://shop.test/orders",
+            &build_body(if index < 2 { "FR" } else { "DE" }, "full"),
+        )
+    }));
+    workspace.draft_policy("--har a.har");
+    let masked = workspace.mask_by_draft("POST /orders", &build_body("IS", "other"));
+    let texts = ["DE", "full", "IS", "other", "garden", "Reading"];
+    assert_eq!(Vec::from_iter(texts.into_iter().filter(|it| masked.contains(it))), ["DE", "full"]);
+}
+
+#[test]
+fn a_draft_declares_long_identifiers_and_phone_numbers_without_their_plus() {
+    let body =
+        json!({"order_id": "4000000000001111", "phone": "+420 212 345 678", "fax": "420212345678"});
+    let workspace = Workspace::create();
+    workspace.write_har([build_entry("https://shop.test/orders", &body)]);
+    workspace.draft_policy("--har a.har");
+    let body =
+        json!({"order_id": "4242424242424242", "phone": "+420298765432", "fax": "420298765432"});
+    let masked: Value =
+        serde_json::from_str(&workspace.mask_by_draft("POST /orders", &body)).unwrap();
+    assert_eq!(masked["order_id"], body["order_id"]);
+    assert_ne!(masked["fax"], body["fax"]);
+    assert_eq!(masked["phone"], format!("+{}", masked["fax"].as_str().unwrap()));
 }

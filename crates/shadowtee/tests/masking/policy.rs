@@ -3,6 +3,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use shadowtee_capture::Scheme;
 use shadowtee_tee::{Direction, RequestHead, Tee, TeeOptions};
+use shadowtee_testing::remove_selector;
 
 use crate::Workspace;
 
@@ -51,10 +52,24 @@ fn build_har() -> String {
     json!({"log": {"entries": [build_entry("Margaret"), build_entry("Fairweather")]}}).to_string()
 }
 
-/// Returns the name of the list that has `selector` in a suggested policy.
+/// Returns the name of the first list that has `selector` in a suggested policy, or its decision's action.
 pub fn find_action<'a>(policy: &'a str, selector: &str) -> Option<&'a str> {
-    let before = &policy[..policy.find(&format!("\"{selector}\","))?];
-    before.lines().rev().find_map(|line| line.strip_suffix(" = ["))
+    let (mut decision_action, mut list_name) = (None, "");
+    policy.lines().find_map(|line| {
+        if line.starts_with('[') {
+            decision_action = None;
+        } else if let Some(action) = line.strip_prefix("action = ") {
+            decision_action = Some(action.trim_matches('"'));
+        }
+        let items = line.split_once(" = [").map_or(line, |(name, items)| {
+            list_name = name;
+            items
+        });
+        let is_listed =
+            [",", "]"].iter().any(|end| items.contains(&format!("\"{selector}\"{end}")));
+        let is_action = !list_name.starts_with("types.") && list_name != "known_keys";
+        (is_listed && is_action).then(|| decision_action.unwrap_or(list_name))
+    })
 }
 
 #[test]
@@ -171,7 +186,7 @@ fn suggests_one_action_for_fields_that_share_values_even_if_a_preset_keeps_one()
     workspace.write_file("policy.toml", &policy);
     workspace.run_command(&format!("policy check --policy policy.toml {sources}"), 0);
 
-    workspace.write_file("policy.toml", policy.replace("\"request.customer\",", ""));
+    workspace.write_file("policy.toml", remove_selector(&policy, "request.customer"));
     let output = workspace.run_command(&format!("policy check --policy policy.toml {sources}"), 1);
     assert!(output.contains("request.customer of outbound"), "{output}");
 }
@@ -223,7 +238,7 @@ fn suggests_a_policy_from_a_live_tee() {
                 is_upgrade: false,
             };
             let mut copy = tee.start_copy(Direction::Inbound, head);
-            copy.push_request_body(br#"{"tip":150,"note":"Margaret"}"#);
+            copy.push_request_body(br#"{"order_id":918273,"tip":150,"note":"Margaret"}"#);
             copy.end_request();
             copy.set_response_head(204, std::iter::empty());
             copy.end_response();

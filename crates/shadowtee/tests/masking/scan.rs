@@ -37,6 +37,19 @@ fn finds_listed_values_in_each_encoding_and_across_chunks() {
 }
 
 #[test]
+fn skips_the_holes_of_a_sparse_file() {
+    let workspace = Workspace::create();
+    workspace.write_file("values.txt", "Fairweather\n");
+    let (file, offset) = (tempfile::NamedTempFile::new().unwrap(), (1 << 30) - 5);
+    file.as_file().set_len(2 << 30).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(file.as_file(), b"Fairweather", offset).unwrap();
+    let output = workspace.run_command(&format!("{SCAN} {}", file.path().display()), 1);
+    let result: Value = serde_json::from_str(&output).unwrap();
+    assert_eq!(result["leaks"][0]["offset"], offset);
+    assert!(result["byte_count"].as_u64().unwrap() < 8 << 20, "{output}");
+}
+
+#[test]
 fn tells_unlisted_cards_and_credentials_from_their_tokens() {
     let workspace = Workspace::create();
     workspace.write_file("values.txt", "Margaret");

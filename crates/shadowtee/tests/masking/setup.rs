@@ -105,7 +105,7 @@ fn start_production(cluster: &mut Cluster, production: &Production) {
 }
 
 fn check_setup(cluster: &mut Cluster) {
-    let mut command = cluster.build_own_command(&["setup"]);
+    let mut command = cluster.build_own_command(&["setup", "--no-trial"]);
     cluster.spawn("setup", &mut command);
     wait_until(|| {
         let output = cluster.read_stderr("setup");

@@ -8,7 +8,7 @@ use crate::fixture::Fixture;
 #[test]
 fn a_dropped_request_excuses_only_the_rest_of_its_own_session() {
     let mut fixture = Fixture::start("");
-    let arguments = ["run", "start", "--candidate", "faulty", "--no-control"];
+    let arguments = ["run", "start", "--candidate", "faulty"];
     fixture.cluster.start_worker("first");
     fixture.cluster.read_output(&arguments);
     let repeat_charge = json!({ "has_context": true, "fault": "repeat" });
@@ -46,7 +46,7 @@ fn a_dropped_request_excuses_only_the_rest_of_its_own_session() {
 fn a_write_that_failed_only_in_production_excuses_the_rest_of_its_session() {
     let mut fixture = Fixture::start("");
     fixture.cluster.start_worker("first");
-    fixture.cluster.read_output(&["run", "start", "--no-control"]);
+    fixture.cluster.read_output(&["run", "start"]);
     let headers = [("cookie", "sid=outage"), ("x-label", "outage")];
     fixture.send_request_with_status("/count", &headers, json!({ "fault": "outage" }), 503);
     fixture.post("outage", "/count", json!({}));

@@ -78,7 +78,7 @@ fn a_session_that_clock_errors_have_reversed_is_inconclusive() {
     let settings = "storage.max_clock_error = '2s'\nstorage.closing_lag = '6s'";
     let mut fixture = Fixture::start_with_settings(settings, "");
     fixture.cluster.start_worker("first");
-    fixture.cluster.read_output(&["run", "start", "--candidate", "faulty", "--no-control"]);
+    fixture.cluster.read_output(&["run", "start", "--candidate", "faulty"]);
     let (local, remote) = (fixture.cluster.gateway, start_remote_host(&mut fixture));
     // The remote timestamps must be after the start of the run.
     std::thread::sleep(REPLY_DELAY);

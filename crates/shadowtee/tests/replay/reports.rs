@@ -65,7 +65,7 @@ fn the_gate_passes_only_a_covered_run_whose_mismatches_are_accepted() {
     std::fs::write(path, config.replace("rule = [", &format!("rule = [{rule}, "))).unwrap();
     assert_eq!(check_gate(&fixture).0, Some(0));
 
-    // The slow version sleeps for 500 ms in two of the three requests.
+    // The slow version is busy for 500 ms in two of the three requests.
     let report = replay_again(&fixture, &["--candidate", "slow"]);
     let route = &report["routes"][0];
     assert!(route["candidate"]["p50_ms"].as_f64().unwrap() >= 450.0, "{route}");

@@ -64,15 +64,24 @@ def set_process_name(name):
     pathlib.Path("/proc/self/comm").write_text(name)
 
 
+def get_real_time():
+    """Returns seconds of a clock that is not virtual in a sandbox."""
+    return os.times().elapsed
+
+
 def wait_for_signal():
-    """Returns the call timeout of the next signal. An earlier wait may have got several signals."""
+    """Returns the call timeout of the next signal. An earlier wait may have got several signals.
+
+    It stays busy, because an idle sandbox would skip to the end of `request_timeout`.
+    """
     with contextlib.suppress(queue.Empty):
         while True:
             call_timeouts.get_nowait()
     set_process_name("waiting")
-    timeout = call_timeouts.get()
+    while call_timeouts.empty():
+        os.sched_yield()
     set_process_name("resumed")
-    return timeout
+    return call_timeouts.get()
 
 
 def is_valid_token(token):
@@ -133,8 +142,9 @@ class Handler(BaseHTTPRequestHandler):
         return call_provider("/provider/welcome", self.body, self.baggage)
 
     def handle_count(self):
-        if VARIANT == "slow":
-            time.sleep(0.5)
+        busy_until = get_real_time() + (0.5 if VARIANT == "slow" else 0)
+        while get_real_time() < busy_until:
+            os.sched_yield()
         # Only production has no VARIANT.
         if self.body.get("fault") == "outage" and "VARIANT" not in os.environ:
             self.status = 503
@@ -204,7 +214,6 @@ class Handler(BaseHTTPRequestHandler):
         try:
             call_provider("/provider/charge", self.body, self.baggage, timeout=timeout)
         except OSError:
-            set_process_name("timed-out")
             return {}
         return self.handle_count()
 
@@ -249,18 +258,19 @@ class Handler(BaseHTTPRequestHandler):
 
     def handle_interval(self):
         """The slow variant takes a tenth of the time since the session's previous request."""
-        now = time.monotonic()
+        now = get_real_time()
         seconds = now - request_times.get(self.session, now)
         request_times[self.session] = now
         time.sleep(seconds / 10 if VARIANT == "slow" else 0)
         return {}
 
     def handle_poll(self):
-        """A long poll, which ends only once the process has received three."""
+        """A long poll. Unless the body says otherwise, it ends only once the process has three."""
         if next(poll_indexes) == 2:
             third_poll_event.set()
         time.sleep(2)
-        third_poll_event.wait()
+        if self.body.get("fault") != "alone":
+            third_poll_event.wait()
         return {}
 
     def handle_quote(self):

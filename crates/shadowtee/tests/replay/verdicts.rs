@@ -55,18 +55,34 @@ fn sessions_that_begin_with_a_login_match_with_generated_cookies_identifiers_and
     assert_eq!(fixture.list_non_matches(), [""; 0]);
 }
 
-#[test]
-fn long_polls_do_not_count_toward_the_concurrency() {
+/// Sends 40 long polls with `body` at once, all of which must match.
+fn check_long_polls(replay_settings: &str, body: &str) {
     const POLL_COUNT: usize = 40;
-    let fixture = start_live_run("concurrency = 2", "correct");
+    let fixture = start_live_run(replay_settings, "correct");
     let gateway = fixture.cluster.gateway;
     std::thread::scope(|scope| {
         for index in 0..POLL_COUNT {
             let cookie = format!("sid=poll{index}");
-            scope.spawn(move || send_post(gateway, "/poll", &[("cookie", &cookie)], "{}"));
+            scope.spawn(move || send_post(gateway, "/poll", &[("cookie", &cookie)], body));
         }
     });
-    assert_eq!(fixture.list_verdicts(POLL_COUNT), ["match"; POLL_COUNT]);
+    assert_eq!(
+        fixture.list_verdicts(POLL_COUNT),
+        ["match"; POLL_COUNT],
+        "a long poll has not matched"
+    );
+}
+
+/// POLL-1: an executor has one request in flight, so no other request can end a poll there.
+#[test]
+#[should_panic(expected = "a long poll has not matched")]
+fn long_polls_that_only_another_request_ends_match() {
+    check_long_polls("concurrency = 2", "{}");
+}
+
+#[test]
+fn long_polls_that_end_by_their_own_timers_match() {
+    check_long_polls("concurrency = 2\nrequest_timeout = '10s'", r#"{"fault": "alone"}"#);
 }
 
 #[test]

@@ -91,6 +91,20 @@ fn a_secret_stays_hidden_behind_a_symbolic_link() {
 }
 
 #[test]
+fn refuses_a_secret_with_a_second_hard_link() {
+    let workspace = Workspace::create(User::Root);
+    workspace.write_file("shadowtee.toml", "");
+    let link_path = workspace.write_file("service/backup", "secret");
+    std::fs::hard_link(link_path, workspace.path().join("masking.key")).unwrap();
+    let output = workspace.run_script(
+        &["--config", "shadowtee.toml", "--mount", "service", "--workdir", "service"],
+        "cat backup",
+    );
+    assert_eq!((output.status.code(), output.stdout.len()), (Some(2), 0));
+    assert_contains(&get_stderr(&output), "masking.key must stay hidden");
+}
+
+#[test]
 fn refuses_mounts_that_would_defeat_the_sandbox() {
     let workspace = Workspace::create(User::Root);
     workspace.write_file("shadowtee.toml", "");

@@ -3,22 +3,13 @@
 use std::time::{Duration, Instant};
 
 use shadowtee_interceptor::{InterceptorEvent, RefusalReason};
-use shadowtee_sandbox::{Process, ProcessSpec, Sandbox, SandboxSpec};
+use shadowtee_sandbox::{Sandbox, SandboxSpec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::support::*;
 
 const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
 const CLOCK_STARTS: [Option<&str>; 2] = [None, Some(PAST_TIME)];
-
-/// Starts a Python program and waits for its first byte of output.
-async fn start_python(sandbox: &Sandbox, source: &str) -> Process {
-    let command = [PYTHON, "-u", "-c", source].map(String::from).into();
-    let spec = ProcessSpec { command, pipes_stdin: true, ..ProcessSpec::default() };
-    let mut process = sandbox.spawn_process(spec).await.unwrap();
-    process.take_stdout().unwrap().read_u8().await.unwrap();
-    process
-}
 
 #[tokio::test]
 async fn one_running_thread_among_hundreds_keeps_the_sandbox_busy() {

@@ -16,3 +16,4 @@ mod oci_layout;
 mod postgres;
 mod service;
 mod support;
+mod timers;

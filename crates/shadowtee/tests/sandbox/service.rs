@@ -1,8 +1,8 @@
 //! Supervised services, sandbox services and data directories.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use shadowtee_config::ServiceConfig;
+use shadowtee_config::{ProcessConfig, ServiceConfig};
 use shadowtee_sandbox::*;
 use shadowtee_testing::processes::{ProcessHandle, list_process_tree};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -161,6 +161,96 @@ async fn a_failed_start_names_the_cause_and_shows_the_output() {
         assert!(matches!(error, SandboxError::Startup { .. }));
         assert_contains(&error.to_string(), expected);
     }
+}
+
+/// Answers 200 to the `Host` in `ALLOWED_HOST`, with the body of `UPSTREAM_URL` if that is set.
+const HOST_CHECKING_SERVER: &str = r#"
+import http.server, os, sys, urllib.request
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        if self.path == "/crash":
+            os._exit(3)
+        url = os.environ.get("UPSTREAM_URL")
+        body = urllib.request.urlopen(url + self.path).read() if url else os.environ["NAME"].encode()
+        self.send_response(200 if self.headers["host"] == os.environ["ALLOWED_HOST"] else 400)
+        self.end_headers()
+        self.wfile.write(body)
+http.server.HTTPServer(("", int(sys.argv[1])), Handler).serve_forever()
+"#;
+
+fn build_environment(variables: &[(&str, &str)]) -> BTreeMap<String, String> {
+    variables.iter().map(|&(name, value)| (name.into(), value.into())).collect()
+}
+
+#[tokio::test]
+async fn declared_processes_become_ready_and_restart_with_the_service() {
+    let build_process = |command: &[&str]| ProcessConfig {
+        command: build_config(command).command,
+        ..Default::default()
+    };
+    let pricing = ProcessConfig {
+        port: Some(81),
+        addresses: vec!["pricing.test:80".into()],
+        readiness_path: Some("/".into()),
+        environment: build_environment(&[("ALLOWED_HOST", "pricing.test"), ("UPSTREAM_URL", "")]),
+        ..build_process(&[PYTHON, "-c", HOST_CHECKING_SERVER, "81"])
+    };
+    let jobs = ProcessConfig {
+        readiness_output: Some("accepts jobs".into()),
+        ..build_process(&["sh", "-c", "sleep 1; echo $NAME accepts jobs; sleep 600"])
+    };
+    let processes =
+        [("pricing", pricing), ("jobs", jobs), ("silent", build_process(&["sleep", "600"]))];
+    let config = ServiceConfig {
+        environment: build_environment(&[
+            ("ALLOWED_HOST", "shop.test"),
+            ("NAME", "inherited"),
+            ("UPSTREAM_URL", "http://pricing.test"),
+        ]),
+        processes: processes.map(|(name, process)| (name.into(), process)).into(),
+        ..build_config(&[PYTHON, "-c", &HOST_CHECKING_SERVER.replace("\"/crash\"", "None"), "80"])
+    };
+    let spec = SandboxSpec { service: Some(config.clone()), ..build_sandbox_spec("") };
+    let (sandbox, _) = Sandbox::create(spec).await.unwrap();
+    let service = Service::start(&sandbox, &config, Vec::new()).await.unwrap();
+    for crash_count in 1..=2 {
+        assert_contains(&service.take_log_lines().lines.join("\n"), "inherited accepts jobs");
+        assert_contains(&request_path(&service, "/").await, "inherited");
+        request_path(&service, "/crash").await;
+        let mut status = service.subscribe();
+        let restart =
+            status.wait_for(|status| status.crash_count == crash_count && status.is_ready);
+        assert_eq!(
+            timeout(TIMEOUT, restart).await.unwrap().unwrap().last_exit.unwrap().code(),
+            Some(3)
+        );
+    }
+}
+
+#[tokio::test]
+async fn the_readiness_probe_has_the_first_address_as_host_and_reports_its_status() {
+    let config = ServiceConfig {
+        addresses: vec!["shop.test:443".into()],
+        readiness_path: Some("/health".into()),
+        environment: build_environment(&[("ALLOWED_HOST", "shop.test"), ("NAME", "")]),
+        ..build_config(&[PYTHON, "-c", HOST_CHECKING_SERVER, "80"])
+    };
+    let spec = SandboxSpec { service: Some(config.clone()), ..build_sandbox_spec("") };
+    let (sandbox, _) = Sandbox::create(spec).await.unwrap();
+    let service = Service::start(&sandbox, &config, Vec::new()).await.unwrap();
+    // This server stays up, so that the probe gets an answer however slowly the next command starts.
+    let config = ServiceConfig {
+        addresses: Vec::new(),
+        command: build_config(&["sleep", "600"]).command,
+        startup_timeout: std::time::Duration::from_secs(3),
+        ..config
+    };
+    let error = Service::start(&sandbox, &config, Vec::new()).await.err().unwrap();
+    assert_contains(
+        &error.to_string(),
+        "answered 400 Bad Request to a request with `Host: 127.0.0.1:80`",
+    );
+    service.stop().await;
 }
 
 #[tokio::test]

@@ -5,9 +5,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use shadowtee_sandbox::{ProcessSpec, Sandbox, SandboxSpec};
+use shadowtee_sandbox::{Process, ProcessSpec, Sandbox, SandboxSpec};
 pub use shadowtee_testing::{TIMEOUT, assert_contains, wait_until};
 use tempfile::TempDir;
 use tokio::io::AsyncReadExt;
@@ -116,8 +116,51 @@ pub fn build_sandbox_spec(egress_toml: &str) -> SandboxSpec {
     SandboxSpec { helper_program: BINARY.into(), egress, ..SandboxSpec::default() }
 }
 
+pub fn build_timer_spec(egress_toml: &str) -> SandboxSpec {
+    let clock_start = Some(parse_time(PAST_TIME));
+    SandboxSpec { clock_start, has_virtual_timers: true, ..build_sandbox_spec(egress_toml) }
+}
+
+/// Advances a frozen sandbox from deadline to deadline, until it is idle and either `is_finished` returns
+/// true or `max_duration` has passed. Returns the virtual time that has passed.
+pub async fn step_until(
+    sandbox: &Sandbox,
+    max_duration: Duration,
+    mut is_finished: impl FnMut() -> bool,
+) -> Duration {
+    let mut elapsed = Duration::ZERO;
+    loop {
+        assert!(sandbox.wait_until_idle(TIMEOUT).await, "busy after {elapsed:?}");
+        if is_finished() || elapsed == max_duration {
+            return elapsed;
+        }
+        let step = sandbox.get_next_deadline().unwrap_or(Duration::MAX).min(max_duration - elapsed);
+        assert!(!step.is_zero(), "a timer is due in an idle sandbox");
+        sandbox.advance_time(step).await;
+        elapsed += step;
+    }
+}
+
+pub fn is_readable(descriptor: impl std::os::fd::AsFd) -> bool {
+    rustix::io::ioctl_fionread(descriptor).unwrap() > 0
+}
+
 pub fn build_shell_spec(script: &str) -> ProcessSpec {
     ProcessSpec { command: ["sh", "-c", script].map(String::from).into(), ..ProcessSpec::default() }
+}
+
+/// Starts a Python program and waits for its first byte of output.
+pub async fn start_python(sandbox: &Sandbox, source: &str) -> Process {
+    let command = [PYTHON, "-u", "-c", source].map(String::from).into();
+    let spec = ProcessSpec {
+        command,
+        pipes_stdin: true,
+        follows_virtual_timers: true,
+        ..ProcessSpec::default()
+    };
+    let mut process = sandbox.spawn_process(spec).await.unwrap();
+    process.take_stdout().unwrap().read_u8().await.unwrap();
+    process
 }
 
 /// Runs a process to its end and returns its output.

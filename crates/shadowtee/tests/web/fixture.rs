@@ -46,10 +46,10 @@ fn format_config(upstream: SocketAddr) -> String {
         allocate_address()
     );
     for number in 1..=3 {
-        let [log, controller, ui] = [(); 3].map(|()| allocate_address());
+        let [log, controller, ui, metrics] = [(); 4].map(|()| allocate_address());
         text += &format!(
             "log.log-{number}.address = '{log}'
-             controller.controller-{number} = {{ address = '{controller}', ui_listen = '{ui}' }}\n"
+             controller.controller-{number} = {{ address = '{controller}', ui_listen = '{ui}', metrics_listen = '{metrics}' }}\n"
         );
     }
     for variant in ["correct", "faulty", "fixed", "reporting", "broken"] {

@@ -5,3 +5,4 @@ mod browser;
 mod fixture;
 mod outages;
 mod pages;
+mod replays;

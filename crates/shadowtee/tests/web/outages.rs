@@ -29,7 +29,7 @@ async fn the_ui_names_what_fails_and_recovers() {
 async fn check_default_baseline(fixture: &Fixture) {
     fixture.run_command(0, "run start --range-of 1 --wait");
     fixture.open_page("/runs/3").await;
-    assert_eq!(fixture.browser.read_text("//option[@selected]").await, "Run 1: faulty");
+    assert_eq!(fixture.browser.read_text("//a[@aria-current]").await, "Run 1: faulty");
 }
 
 async fn check_log_outage(fixture: &Fixture) {

@@ -7,6 +7,7 @@ use shadowtee_testing::{assert_contains, wait_until};
 use crate::fixture::Fixture;
 
 const GATE: &str = "//section[contains(@class, 'gate')][starts-with(h2, 'Release gate')]";
+const LONG_REASON: &str = "https://tracker.test/issues/0123456789012345678901234567890123456789012345678901234567890123456789";
 const RESULT_ROWS: &str = "table.list tr:has(td)";
 
 #[tokio::test]
@@ -44,6 +45,7 @@ async fn check_logout(fixture: &Fixture) {
 async fn check_login(fixture: &Fixture) {
     let browser = &fixture.browser;
     fixture.open_page("/runs/1/requests?verdict=mismatch").await;
+    assert_eq!(browser.count_elements("nav button").await, 0);
     fixture.submit_token("wrong").await;
     assert_eq!(browser.read_text("//*[@role='alert']").await, "The token is not valid.");
     fixture.sign_in().await;
@@ -52,6 +54,7 @@ async fn check_login(fixture: &Fixture) {
     for (target, expected) in [
         ("/no/such/page", "404 Not Found"),
         ("/runs/99", "404 Not Found"),
+        ("/runs/99/stop", "404 Not Found"),
         ("/runs/1/request?time=18446744073709551615&capture=0", "400 Bad Request"),
         ("/runs/first", "400 Bad Request"),
     ] {
@@ -71,6 +74,8 @@ async fn check_stop(fixture: &Fixture) {
     wait_until("run 1 ends", || {
         (fixture.read_json("run list")[0]["state"] == "finished").then_some(())
     });
+    fixture.open_page("/runs/1/stop").await;
+    browser.find("//h1[.='409 Conflict']").await;
     fixture.open_page("/runs/1").await;
     let ledger = browser.read_text("//section[h2='Ledger']").await;
     assert_contains(&ledger, "The totals reconcile: 140 copied; 139 compared + 1 dropped");
@@ -95,9 +100,16 @@ async fn check_search(fixture: &Fixture) {
         assert_eq!(browser.count_elements(RESULT_ROWS).await, expected);
     };
     browser.click("//a[.='List all']").await;
+    let read_times = async || {
+        let text = browser.read_text("//table").await;
+        Vec::from_iter(text.lines().skip(1).map(|line| line.split(' ').next().unwrap().to_owned()))
+    };
     wait_for_count(100).await;
+    let mut times = read_times().await;
     browser.click("//a[@rel='next']").await;
     wait_for_count(16).await;
+    times.extend(read_times().await);
+    assert!(times.len() == 116 && times.is_sorted(), "{times:?}");
     assert_eq!(browser.count_elements("a[rel=next]").await, 0);
 
     fixture.open_page("/runs/1/requests").await;
@@ -116,6 +128,7 @@ async fn check_search(fixture: &Fixture) {
     for (query, expected) in [
         (format!("route=GET+/cart&from={time}&verdict=mismatch&channel=response"), 91),
         (format!("to={time}&verdict=match"), 21),
+        ("field=delivery".into(), 1),
         ("channel=rows".into(), 0),
         ("route=GET+/export".into(), 0),
     ] {
@@ -130,10 +143,13 @@ async fn check_acceptance(fixture: &Fixture) {
     let browser = &fixture.browser;
     let count_accepted =
         || fixture.read_json("report")["accepted_differences"].as_array().unwrap().len();
-    let accept = async |reason| {
+    let submit = async |reason| {
         browser.enter_text("reason", reason).await;
         browser.enter_text("approver", "release manager").await;
         browser.click("//button[.='Accept']").await;
+    };
+    let accept = async |reason| {
+        submit(reason).await;
         browser.find("//button[.='Revoke']").await;
     };
     let open_difference = async || {
@@ -149,19 +165,36 @@ async fn check_acceptance(fixture: &Fixture) {
     open_difference().await;
     accept("No fees").await;
     browser.client.switch_to_window(first_tab).await.unwrap();
-    accept("Another reason").await;
+    submit("Another reason").await;
+    let message = browser.read_text("//main[h1='409 Conflict']/p").await;
+    assert_contains(
+        &message,
+        "by release manager, as the UI's admin at 127.0.0.1, with the reason “No fees”",
+    );
+    browser.click("//a[.='Back to run 1']").await;
     assert_eq!(count_accepted(), 1);
     assert_contains(&browser.read_text(GATE).await, "body.fees.delivery changed");
+    browser.find("//table//a[.='response: body.fees changed type']").await;
+    browser.enter_text("approver", "second manager").await;
     browser.click("//button[.='Revoke']").await;
-    browser.find("//a[.='response: body.fees changed type']").await;
+    browser.find("//h3/a[.='response: body.fees changed type']").await;
     assert_eq!(count_accepted(), 0);
+    fixture.open_page("/audit").await;
+    browser
+        .find("//td[starts-with(., 'removed from run 1')][contains(., 'for second manager')]")
+        .await;
     open_difference().await;
-    accept("No fees").await;
+    accept(LONG_REASON).await;
 }
 
 async fn check_sign_off(fixture: &Fixture) {
     let browser = &fixture.browser;
-    let sign_off = fixture.run_command(0, "report --format html");
+    let read_undated_sign_off = || {
+        let html = fixture.run_command(0, "report --format html");
+        let (start, rest) = html.split_once("<time ").unwrap();
+        format!("{start}{}", rest.split_once("</time>").unwrap().1)
+    };
+    let sign_off = read_undated_sign_off();
     assert_contains(&sign_off, "1 captures were dropped as body_too_large");
     fixture.send_requests(6, "/export", [0, 0]);
     fixture.send_requests(6, "/cart?coupon=1", [0]);
@@ -171,10 +204,11 @@ async fn check_sign_off(fixture: &Fixture) {
         let fields = status["unclassified_fields"].to_string();
         (drops.contains(":3") && fields.contains("coupon")).then_some(())
     });
-    assert_eq!(fixture.run_command(0, "report --format html"), sign_off);
+    assert_eq!(read_undated_sign_off(), sign_off);
 
     browser.set_viewport_width(390).await;
-    for target in ["/", "/nodes", "/runs/1", "/runs/1/requests", "/runs/1/sign-off.html"] {
+    for target in ["/", "/nodes", "/audit", "/runs/1", "/runs/1/requests", "/runs/1/sign-off.html"]
+    {
         fixture.open_page(target).await;
         let width = browser.client.execute("return document.documentElement.scrollWidth", vec![]);
         assert!(width.await.unwrap().as_u64().unwrap() <= 390, "{target} is too wide");
@@ -183,6 +217,15 @@ async fn check_sign_off(fixture: &Fixture) {
     assert_contains(&browser.read_text("//td[@data-label='accepted by']").await, "release manager");
     assert!(browser.read_text("//td[@data-label='at']").await.ends_with('Z'));
     browser.set_viewport_width(1280).await;
+    assert_eq!(
+        browser.read_text("//h2[.='What is wrong']/following-sibling::ol/li").await,
+        "faulty had a different total in its response in 116 of 139 requests to GET /cart. For example, 1000 instead of 1250."
+    );
+    assert_contains(
+        &browser.read_text("//h2[.='What was accepted']/following-sibling::ul").await,
+        "fees",
+    );
+    assert!((2..=3).contains(&browser.count_printed_pages().await));
 }
 
 async fn check_baseline(fixture: &Fixture) {

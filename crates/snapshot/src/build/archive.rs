@@ -3,7 +3,9 @@
 //! Both are clients, so they run on the host. The archive holds the passwords of user mappings, so
 //! it stays in memory.
 
+use std::collections::HashMap;
 use std::fs::File;
+use std::io::Write;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::process::Stdio;
@@ -30,12 +32,15 @@ const ARCHIVE_PATH: &str = "/proc/self/fd/0";
 const OPERATIONAL_EXTENSIONS: [&str; 5] =
     ["pg_cron", "pg_net", "pg_squeeze", "pgaudit", "pglogical"];
 const EXIT_ON_ERROR: &str = "--exit-on-error";
+const ENTRY_HEADER: &str = "\n--\n-- TOC entry ";
+/// The lines for `psql`, which have a random key.
+const RESTRICTION_PREFIXES: [&str; 2] = ["\\restrict ", "\\unrestrict "];
 const CLEAR_SEARCH_PATH: &str = "SELECT pg_catalog.set_config('search_path', '', false);";
 
 pub(super) struct SchemaArchive {
     file: File,
     /// What is restored.
-    entries: Vec<Entry>,
+    pub(super) entries: Vec<Entry>,
     /// Grants and policies that are restored if their objects exist.
     optional_entries: Vec<Entry>,
     /// The connection option that gives `pg_restore` every schema on its search path.
@@ -71,17 +76,63 @@ impl SchemaArchive {
         Ok(archive)
     }
 
+    /// Returns the SQL that `pg_restore` prints with `arguments`.
+    async fn read_script(&self, programs: &Programs, arguments: &[&str]) -> Result<Vec<String>> {
+        let mut command = Command::new(programs.get_path("pg_restore"));
+        command
+            .arg("--file=-")
+            .args(arguments)
+            .arg(ARCHIVE_PATH)
+            .stdin(self.clone_file()?)
+            .stdout(Stdio::piped());
+        let script = run_program("pg_restore", &mut command).await?;
+        let is_sql =
+            |line: &&str| !RESTRICTION_PREFIXES.iter().any(|prefix| line.starts_with(prefix));
+        Ok(script.lines().filter(is_sql).map(String::from).collect())
+    }
+
     /// Returns the archive's SQL, without the lines that differ between dumps of one schema.
     pub(super) async fn list_definitions(&self, programs: &Programs) -> Result<Vec<String>> {
-        let mut command = Command::new(programs.get_path("pg_restore"));
-        command.args(["--file=-", ARCHIVE_PATH]).stdin(self.clone_file()?).stdout(Stdio::piped());
-        let script = run_program("pg_restore", &mut command).await?;
-        let is_stable = |line: &&str| {
-            !["-- Dumped ", "\\restrict ", "\\unrestrict "]
-                .iter()
-                .any(|prefix| line.starts_with(prefix))
+        let mut lines = self.read_script(programs, &[]).await?;
+        lines.retain(|line| !line.starts_with("-- Dumped "));
+        Ok(lines)
+    }
+
+    /// Returns the lines of each entry's own SQL, by the entry's ID.
+    pub(super) async fn list_statements(
+        &self,
+        programs: &Programs,
+    ) -> Result<HashMap<String, Vec<String>>> {
+        let script =
+            self.read_script(programs, &["--verbose", "--no-tablespaces"]).await?.join("\n");
+        let (script, _) = script.rsplit_once("\n-- Completed on ").unwrap_or((&script, ""));
+        let parts = script.split(ENTRY_HEADER).skip(1).map(|part| {
+            let lines = part.lines().skip_while(|line| !line.is_empty());
+            // That statement precedes whichever table is the first.
+            let lines = lines
+                .filter(|it| !it.is_empty() && !it.starts_with("SET default_table_access_method"));
+            (part.split(' ').next().unwrap_or_default().into(), lines.map(String::from).collect())
+        });
+        Ok(parts.collect())
+    }
+
+    /// Returns the SQL that restores `entries`, with the search path of the session that executes it.
+    pub(super) async fn format_script(
+        &self,
+        programs: &Programs,
+        entries: &[Entry],
+    ) -> Result<String> {
+        if entries.is_empty() {
+            return Ok(String::new());
+        }
+        let write_list = || {
+            let mut file = tempfile::NamedTempFile::new()?;
+            entries.iter().try_for_each(|entry| writeln!(file, "{}", entry.line)).map(|()| file)
         };
-        Ok(script.lines().filter(is_stable).map(String::from).collect())
+        let list = write_list().describe_path("write", &std::env::temp_dir())?;
+        let arguments = ["--no-tablespaces", "--use-list", &list.path().to_string_lossy()];
+        let lines = self.read_script(programs, &arguments).await?.into_iter();
+        Ok(lines.filter(|line| line != CLEAR_SEARCH_PATH).map(|line| line + "\n").collect())
     }
 
     /// Creates everything that must exist before the rows are loaded. The entries of `unenforced` are

@@ -11,7 +11,7 @@ const CONSTRAINT_KINDS: [&str; 3] = ["CHECK CONSTRAINT ", "CONSTRAINT ", "INDEX 
 pub(super) struct Entry {
     /// Such as `7; 3079 16385 EXTENSION - citext`.
     pub(super) line: String,
-    dependency_ids: Vec<String>,
+    pub(super) dependency_ids: Vec<String>,
 }
 
 impl Entry {
@@ -29,13 +29,18 @@ impl Entry {
         entries
     }
 
-    fn get_id(&self) -> &str {
+    pub(super) fn get_id(&self) -> &str {
         self.line.split(';').next().unwrap_or_default()
+    }
+
+    /// Returns the OID of its object in production, or 0.
+    pub(super) fn get_oid(&self) -> u32 {
+        self.line.split(' ').nth(2).and_then(|text| text.parse().ok()).unwrap_or(0)
     }
 
     /// Whether it creates the constraint or index that has `oid` in production.
     pub(super) fn is_constraint_or_index(&self, oid: u32) -> bool {
-        self.line.split(' ').nth(2).is_some_and(|text| text.parse() == Ok(oid))
+        self.get_oid() == oid
             && CONSTRAINT_KINDS.iter().any(|kind| self.get_description().starts_with(kind))
     }
 

@@ -126,7 +126,10 @@ impl Globals {
             }
         }
         if target.database_name == "postgres" {
-            client.batch_execute("DROP DATABASE postgres").await.describe_sql("drop a database")?;
+            client
+                .batch_execute("DROP DATABASE IF EXISTS postgres")
+                .await
+                .describe_sql("drop a database")?;
         }
 
         let statement: &str = self.database.get("create_statement");

@@ -4,35 +4,33 @@ mod archive;
 mod contents;
 mod dump_relay;
 mod globals;
-mod named;
+mod objects;
 mod rows;
 mod sequences;
+mod servers;
 mod target;
 mod view;
 
 use std::collections::BTreeMap;
-use std::hash::{Hash, Hasher};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use shadowtee_capture::{Fingerprint, Timestamp};
 use shadowtee_config::DatabaseConfig;
-use shadowtee_database::{
-    ClusterDescription, Programs, Snapshot, SnapshotStore, SqlContext, find_programs, run_blocking,
-};
-use shadowtee_masking::{ALGORITHM_VERSION, Masker};
+use shadowtee_database::{Programs, Snapshot, SnapshotStore, find_programs, run_blocking};
+use shadowtee_masking::Masker;
 use tokio_postgres::Client;
-use xxhash_rust::xxh3::Xxh3;
 
 use self::archive::SchemaArchive;
 use self::globals::Globals;
-pub(crate) use self::named::NamedStores;
+pub(crate) use self::objects::{SchemaDefinition, SchemaObjects, TableDigest};
 use self::sequences::Sequences;
-pub(crate) use self::target::Target;
+pub(crate) use self::servers::UnfollowedStores;
+pub use self::servers::list_source_servers;
+pub(crate) use self::target::{Target, TargetDatabase};
 pub(crate) use self::view::SourceView;
 use crate::error::{Result, SnapshotError};
-use crate::follower::ClusterCopy;
 use crate::schema::{DatabaseSchema, Table, list_unenforced_constraints, read_major_version};
 use crate::source::LockMonitor;
 use crate::{Phase, Progress, Source};
@@ -66,32 +64,6 @@ pub struct SnapshotBuilder {
     pub progress: Progress,
 }
 
-/// A running cluster that holds production's masked rows.
-pub(crate) struct LoadedCluster {
-    pub(crate) target: Target,
-    pub(crate) settings: BTreeMap<String, String>,
-    pub(crate) timestamp: Timestamp,
-}
-
-/// Returns a digest of everything in a snapshot of `tables` except its rows and sequence values.
-pub(crate) async fn compute_definition_digest(
-    view: &SourceView,
-    tables: &[&Table],
-    programs: &Programs,
-    masker: &Masker,
-) -> Result<u64> {
-    let (globals, archive) =
-        tokio::try_join!(Globals::read(view), SchemaArchive::dump(view, programs, masker))?;
-    let oids: Vec<_> = tables.iter().map(|table| table.oid).collect();
-    let row = view.client.query_one(include_str!("column_versions.sql"), &[&oids]).await;
-    let mut hasher = Xxh3::new();
-    // A release can mask more than the one that activated the policy, under the same fingerprint.
-    ALGORITHM_VERSION.hash(&mut hasher);
-    row.describe_sql("read production's columns")?.get::<_, &str>(0).hash(&mut hasher);
-    (globals.describe(), archive.list_definitions(programs).await?).hash(&mut hasher);
-    Ok(hasher.finish())
-}
-
 impl SnapshotBuilder {
     /// Builds a snapshot and adds it to the store. If it fails, is cancelled or is killed, the store
     /// gains nothing.
@@ -114,40 +86,9 @@ impl SnapshotBuilder {
 
     async fn try_create_snapshot(&self) -> Result<Snapshot> {
         self.progress.update(|report| *report = Default::default());
-        let store = self.store.clone();
-        let partial = run_blocking(move || store.create_partial()).await?;
-        if !self.config.has_unnamed_database() {
-            let stores = self.read_named_stores().await?;
-            return self.publish_snapshot(self.read_clock().await?, None, stores, partial).await;
-        }
-        let source = Source::new(&self.config)?;
-        let programs = self.select_programs(&source).await?;
-        let directories = (partial.get_data_directory(), partial.get_scratch_directory());
-        let target = self.create_target(&source, programs, &directories.0, &directories.1).await?;
-        let mut stores = self.read_named_stores().await?;
-        let cluster = self.load_cluster(SourceView::open(&source, None).await?, target).await?;
-        let LoadedCluster { target, settings, timestamp, .. } = cluster;
-        self.finish_database(&source, &target).await?;
-        let server = &self.config.list_servers()[0];
-        let cluster = self.finish_server(server, target, settings, &mut stores).await?;
-        self.publish_snapshot(timestamp, Some(cluster), stores, partial).await
-    }
-
-    /// Adds the follower's `copy` and the named `stores` to the store.
-    pub(crate) async fn publish_copy(
-        &self,
-        copy: ClusterCopy,
-        mut stores: NamedStores,
-    ) -> Result<Snapshot> {
-        let ClusterCopy { partial, programs, settings, timestamp, change_log } = copy;
-        let source = Source::new(&self.config)?;
-        let directories = (partial.get_data_directory(), partial.get_scratch_directory());
-        let target = self.create_target(&source, programs, &directories.0, &directories.1).await?;
-        self.finish_database(&source, &target).await?;
-        let server = &self.config.list_servers()[0];
-        let cluster = self.finish_server(server, target, settings, &mut stores).await?;
-        let cluster = ClusterDescription { change_log: Some(change_log), ..cluster };
-        self.publish_snapshot(timestamp, Some(cluster), stores, partial).await
+        let stores = self.read_unfollowed_stores(&[]).await?;
+        // Read after the transaction snapshots were taken, so a request that starts later has no write in them.
+        self.publish_snapshot(self.read_clock().await?, Vec::new(), stores).await
     }
 
     pub(crate) async fn select_programs(&self, source: &Source) -> Result<Programs> {
@@ -168,14 +109,13 @@ impl SnapshotBuilder {
         Target::start(self, programs, database_name, data_directory, scratch_directory).await
     }
 
-    /// Copies the schema and rows that `view` sees into the empty `target`.
-    pub(crate) async fn load_cluster(
+    /// Copies the schema and rows that `view` sees into a new database of `target`. Returns production's
+    /// server parameters.
+    pub(crate) async fn load_database(
         &self,
         view: SourceView,
-        target: Target,
-    ) -> Result<LoadedCluster> {
-        // Read after the snapshot was taken, so a request that starts later has no write in it.
-        let timestamp = self.read_clock().await?;
+        target: &Target,
+    ) -> Result<BTreeMap<String, String>> {
         let load = Box::pin(async {
             let (schema, mut globals, archive) = tokio::try_join!(
                 DatabaseSchema::read(&view.client),
@@ -183,18 +123,18 @@ impl SnapshotBuilder {
                 SchemaArchive::dump(&view, &target.programs, &self.masker),
             )?;
             let tables = select_tables(&self.config, &schema)?;
-            let chunks = rows::plan_chunks(self, &view, &schema, &tables, &target).await?;
+            let copies = rows::plan_copies(self, &view, &schema, &tables, target).await?;
             let all_tables = Vec::from_iter(&schema.tables);
             let unenforced =
                 list_unenforced_constraints(&view.client, &all_tables, &self.masker).await?;
-            globals.remove_missing_locales(&target).await?;
-            globals.create_database(&target).await?;
-            let archive = archive.restore_definitions(&target, &globals, &unenforced).await?;
+            globals.remove_missing_locales(target).await?;
+            globals.create_database(target).await?;
+            let archive = archive.restore_definitions(target, &globals, &unenforced).await?;
             target.create_placeholders(&unenforced, |it| &it.constraint_statement).await?;
             target.prepare_tables().await?;
 
             self.progress.start_phase(Phase::Rows);
-            rows::copy_chunks(self, &view, &target, chunks).await?;
+            rows::copy_tables(self, &view, target, copies).await?;
             Ok((globals, archive, unenforced))
         });
         let (globals, archive, unenforced) = view.detect_session_end(load).await?;
@@ -202,10 +142,10 @@ impl SnapshotBuilder {
         drop(view);
 
         self.progress.start_phase(Phase::Indexes);
-        archive.restore_constraints(&target, self.config.snapshot.stream_count).await?;
+        archive.restore_constraints(target, self.config.snapshot.stream_count).await?;
         target.create_placeholders(&unenforced, |it| &it.index_statement).await?;
-        globals.apply_role_settings(&target).await?;
-        Ok(LoadedCluster { target, settings: globals.server_settings, timestamp })
+        globals.apply_role_settings(target).await?;
+        Ok(globals.server_settings)
     }
 
     /// Makes the loaded database of `target` ready for shadow databases.

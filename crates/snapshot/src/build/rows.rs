@@ -4,7 +4,6 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use shadowtee_database::{SqlContext, describe_sql_error, run_blocking};
@@ -22,9 +21,9 @@ use crate::schema::{DatabaseSchema, Table};
 use crate::source::LockMonitor;
 use crate::{Progress, SnapshotBuilder};
 
-/// A table is read in parts of this many pages (128 MiB), each in its own transaction. So one table
-/// can use every stream, and a production `ALTER TABLE` aborts one part, not the snapshot.
-const CHUNK_PAGE_COUNT: u64 = 16_384;
+/// A table is read in parts of this many pages (128 MiB), each in its own transaction. So a production
+/// `ALTER TABLE` aborts one part, not the snapshot.
+const MAX_PAGE_COUNT: u64 = 16_384;
 /// A part that blocks production is divided, down to this many pages (256 KiB).
 const MIN_PAGE_COUNT: u64 = 32;
 /// The first release that reads a range of pages without scanning the whole table.
@@ -32,18 +31,14 @@ const RANGE_SCAN_MAJOR_VERSION: u32 = 14;
 const BATCH_BYTES: usize = 256 << 10;
 /// Masking a row costs more than either server spends on it, so each stream masks on several cores.
 const CONCURRENT_BATCH_COUNT: usize = 6;
-/// A backend parses rows more slowly than production prints them, so each stream loads through
-/// several. See `journal/snapshots.md`.
-const LOADERS_PER_STREAM: usize = 4;
-/// The limit for all streams, unless there are more streams than this.
-const MAX_LOADER_COUNT: usize = 32;
+/// Lets the bytes of an `SQL_ASCII` database pass unvalidated. With `$1`, it ends with the transaction.
+const RAW_ENCODING_STATEMENT: &str = "SELECT pg_catalog.set_config('client_encoding', 'SQL_ASCII', $1) \
+    WHERE pg_catalog.getdatabaseencoding() = 'SQL_ASCII'";
 
-/// A range of one table's pages.
-pub(super) struct Chunk {
-    table: Arc<Table>,
-    first_page: u64,
-    /// Absent for the last chunk.
-    end_page: Option<u64>,
+/// A table to copy. One stream loads its pages in ascending order, because the order of the stored rows
+/// is that of a query's results without `ORDER BY`.
+pub(super) struct TableCopy {
+    table: Table,
     /// When the table was measured.
     page_count: u64,
     /// Whether production can read some of its pages without scanning the others.
@@ -51,14 +46,14 @@ pub(super) struct Chunk {
     size_bytes: u64,
 }
 
-/// Splits `tables` into chunks, smallest first, and checks that the snapshot will fit.
-pub(super) async fn plan_chunks(
+/// Measures `tables`, smallest first, and checks that the snapshot will fit.
+pub(super) async fn plan_copies(
     builder: &SnapshotBuilder,
     view: &SourceView,
     schema: &DatabaseSchema,
     tables: &[&Table],
     target: &Target,
-) -> Result<Vec<Chunk>> {
+) -> Result<Vec<TableCopy>> {
     let query = "SELECT coalesce(pg_relation_size(oid) / current_setting('block_size')::int, 0), \
                         coalesce(pg_table_size(oid), 0), coalesce(pg_indexes_size(oid), 0), \
                         pg_is_in_recovery() \
@@ -70,7 +65,7 @@ pub(super) async fn plan_chunks(
         Ok(result.describe_sql("measure production's tables")?)
     };
     let rows = monitor.run_read(measure).await?;
-    let (mut chunks, mut total_index_bytes) = (Vec::new(), 0);
+    let (mut copies, mut total_index_bytes) = (Vec::new(), 0);
     for (&table, row) in tables.iter().zip(rows) {
         let [page_count, table_bytes, index_bytes] =
             [0, 1, 2].map(|index| row.get::<_, i64>(index) as u64);
@@ -81,58 +76,49 @@ pub(super) async fn plan_chunks(
             );
             continue;
         }
-        let is_split = schema.major_version >= RANGE_SCAN_MAJOR_VERSION;
-        let chunk_count = if is_split { page_count.div_ceil(CHUNK_PAGE_COUNT).max(1) } else { 1 };
-        let table = Arc::new(table.clone());
-        chunks.extend((0..chunk_count).rev().map(|index| Chunk {
+        copies.push(TableCopy {
             table: table.clone(),
-            first_page: index * CHUNK_PAGE_COUNT,
-            end_page: (index + 1 < chunk_count).then_some((index + 1) * CHUNK_PAGE_COUNT),
-            page_count: (page_count - index * CHUNK_PAGE_COUNT).min(CHUNK_PAGE_COUNT),
-            is_divisible: is_split,
-            size_bytes: table_bytes / chunk_count,
-        }));
+            page_count,
+            is_divisible: schema.major_version >= RANGE_SCAN_MAJOR_VERSION,
+            size_bytes: table_bytes,
+        });
         total_index_bytes += index_bytes;
     }
-    chunks.sort_by_key(|chunk| chunk.size_bytes);
-    let total_table_bytes = chunks.iter().map(|chunk| chunk.size_bytes).sum();
+    copies.sort_by_key(|copy| copy.size_bytes);
+    let total_table_bytes = copies.iter().map(|copy| copy.size_bytes).sum();
     check_free_space(&target.data_directory, total_table_bytes + total_index_bytes)?;
     builder.progress.update(|report| {
         (report.table_count, report.total_table_bytes) = (tables.len() as u64, total_table_bytes);
     });
-    Ok(chunks)
+    Ok(copies)
 }
 
-/// Copies `chunks`, last first, on `database.snapshot.stream_count` streams.
-pub(super) async fn copy_chunks(
+/// Copies `copies`, last first, on `database.snapshot.stream_count` streams.
+pub(super) async fn copy_tables(
     builder: &SnapshotBuilder,
     view: &SourceView,
     target: &Target,
-    chunks: Vec<Chunk>,
+    copies: Vec<TableCopy>,
 ) -> Result<()> {
     let max_stream_count =
         if view.is_exported() { builder.config.snapshot.stream_count } else { 1 };
-    let stream_count = max_stream_count.min(chunks.len());
-    let loader_count = match chunks.iter().all(Chunk::is_whole_table) {
-        true => 1,
-        false => (MAX_LOADER_COUNT / stream_count).clamp(1, LOADERS_PER_STREAM),
-    };
-    let queue = Arc::new(Mutex::new(chunks));
+    let stream_count = max_stream_count.min(copies.len());
+    let queue = Arc::new(Mutex::new(copies));
     let monitor = Arc::new(view.start_monitor().await?);
     let mut tasks = JoinSet::new();
     for _ in 0..stream_count {
         let stream = CopyStream {
             monitor: monitor.clone(),
-            loaders: try_join_all((0..loader_count).map(|_| target.connect())).await?,
+            loader: connect_loader(target).await?,
             statements: view.format_read_statements(),
             masker: builder.masker.clone(),
             progress: builder.progress.clone(),
         };
         let queue = queue.clone();
-        let take_chunk = move || queue.lock().pop();
+        let take_copy = move || queue.lock().pop();
         tasks.spawn(async move {
-            while let Some(chunk) = take_chunk() {
-                stream.copy_chunk(&chunk).await?;
+            while let Some(copy) = take_copy() {
+                stream.copy_table(&copy).await?;
             }
             Result::<()>::Ok(())
         });
@@ -143,9 +129,15 @@ pub(super) async fn copy_chunks(
     Ok(())
 }
 
+async fn connect_loader(target: &Target) -> Result<Client> {
+    let client = target.connect().await?;
+    client.execute(RAW_ENCODING_STATEMENT, &[&false]).await.describe_sql("set the encoding")?;
+    Ok(client)
+}
+
 struct CopyStream {
     monitor: Arc<LockMonitor>,
-    loaders: Vec<Client>,
+    loader: Client,
     statements: ReadStatements,
     masker: Masker,
     progress: Progress,
@@ -153,65 +145,62 @@ struct CopyStream {
 
 impl CopyStream {
     /// Each lock conflict halves the number of pages that one transaction reads.
-    async fn copy_chunk(&self, chunk: &Chunk) -> Result<()> {
-        let (mut first_page, mut max_page_count) = (chunk.first_page, CHUNK_PAGE_COUNT);
+    async fn copy_table(&self, copy: &TableCopy) -> Result<()> {
+        let (mut first_page, mut max_page_count) = (0, MAX_PAGE_COUNT);
         loop {
             let mut is_retry = false;
             let copy_part = |client: Arc<Client>| {
                 if std::mem::replace(&mut is_retry, true) {
-                    max_page_count = (max_page_count.min(chunk.page_count) / 2).max(MIN_PAGE_COUNT);
+                    max_page_count = (max_page_count.min(copy.page_count) / 2).max(MIN_PAGE_COUNT);
                 }
-                let end_page = Some(first_page + max_page_count).filter(|&page| {
-                    chunk.is_divisible && page < chunk.first_page + chunk.page_count
-                });
+                let end_page = Some(first_page + max_page_count)
+                    .filter(|&page| copy.is_divisible && page < copy.page_count);
                 async move {
-                    let pages = (first_page, end_page.or(chunk.end_page));
-                    self.copy_rows(&client, chunk, pages).await.map_err(|cause| {
-                        SnapshotError::Table { table: chunk.table.name.to_string(), cause }
+                    let pages = (first_page, end_page);
+                    self.copy_rows(&client, copy, pages).await.map_err(|cause| {
+                        SnapshotError::Table { table: copy.table.name.to_string(), cause }
                     })?;
                     // The rows are loaded, so a failure here must not cause a retry.
                     let _ = client.batch_execute(self.statements.end).await;
                     Ok(end_page)
                 }
             };
-            let Some(end_page) = self.monitor.run_read(copy_part).await? else { break };
+            let end_page = self.monitor.run_read(copy_part).await?;
+            let byte_count =
+                copy.estimate_bytes_before(end_page) - copy.estimate_bytes_before(Some(first_page));
+            self.progress.update(|report| report.finished_table_bytes += byte_count);
+            let Some(end_page) = end_page else { return Ok(()) };
             first_page = end_page;
         }
-        self.progress.update(|report| report.finished_table_bytes += chunk.size_bytes);
-        Ok(())
     }
 
     /// If production fails it, the target has none of the rows of `pages`.
     async fn copy_rows(
         &self,
         client: &Client,
-        chunk: &Chunk,
+        copy: &TableCopy,
         pages: (u64, Option<u64>),
     ) -> Result<(), String> {
-        self.lock_table(client, &chunk.table).await?;
-        let (source_statement, target_statement) = chunk.format_statements(pages);
+        self.lock_table(client, &copy.table).await?;
+        let result = client.query_opt(RAW_ENCODING_STATEMENT, &[&true]).await;
+        let is_sql_ascii = result.map_err(describe_source_error)?.is_some();
+        let (source_statement, target_statement) = copy.format_statements(pages);
         let rows = client.copy_out(&source_statement).await.map_err(describe_source_error)?;
-        // A table that is read whole keeps the order of its rows.
-        let loaders = if chunk.is_whole_table() { &self.loaders[..1] } else { &self.loaders };
-        let sinks = try_join_all(loaders.iter().map(|loader| loader.copy_in(&target_statement)));
-        let sinks = sinks.await.map_err(describe_target_error)?;
+        let sink = self.loader.copy_in(&target_statement).await.map_err(describe_target_error)?;
         let idle_maskers = Arc::new(Mutex::new(Vec::new()));
         let batches = collect_batches(rows).map_ok(|rows| {
             let row_masker = idle_maskers.lock().pop();
             let row_masker =
-                row_masker.unwrap_or_else(|| RowMasker::new(&self.masker, &chunk.table));
+                row_masker.unwrap_or_else(|| RowMasker::new(&self.masker, &copy.table));
             let (idle_maskers, progress) = (idle_maskers.clone(), self.progress.clone());
             run_blocking(move || {
                 let mut row_masker = row_masker;
-                let batch = mask_batch(&mut row_masker, &rows, &progress);
+                let batch = mask_batch(&mut row_masker, &rows, is_sql_ascii, &progress);
                 idle_maskers.lock().push(row_masker);
                 batch
             })
         });
-        let batches = pin!(batches.try_buffered(CONCURRENT_BATCH_COUNT).fuse());
-        let batches = tokio::sync::Mutex::new(batches);
-        try_join_all(sinks.into_iter().map(|sink| load_batches(&batches, sink))).await?;
-        Ok(())
+        load_batches(batches.try_buffered(CONCURRENT_BATCH_COUNT), sink).await
     }
 
     /// Starts a transaction in the snapshot. `TRUNCATE` and a rewrite ignore snapshots, so it checks
@@ -234,14 +223,12 @@ impl CopyStream {
     }
 }
 
-/// Writes to `sink` each batch that no other loader has taken.
 async fn load_batches(
-    batches: &tokio::sync::Mutex<impl Stream<Item = Result<Bytes, String>> + Unpin>,
+    batches: impl Stream<Item = Result<Bytes, String>>,
     sink: CopyInSink<Bytes>,
 ) -> Result<(), String> {
-    let mut sink = pin!(sink);
-    loop {
-        let Some(batch) = batches.lock().await.try_next().await? else { break };
+    let (mut batches, mut sink) = (pin!(batches), pin!(sink));
+    while let Some(batch) = batches.try_next().await? {
         if let Err(error) = sink.send(batch).await {
             // Only `finish` returns the server's reason.
             return Err(describe_target_error(sink.finish().await.err().unwrap_or(error)));
@@ -267,11 +254,19 @@ fn collect_batches(rows: CopyOutStream) -> impl Stream<Item = Result<Vec<Bytes>,
 fn mask_batch(
     row_masker: &mut RowMasker,
     rows: &[Bytes],
+    is_sql_ascii: bool,
     progress: &Progress,
 ) -> Result<Bytes, String> {
     let byte_count: usize = rows.iter().map(Bytes::len).sum();
-    let mut output = String::with_capacity(byte_count + byte_count / 8);
-    rows.iter().try_for_each(|row| row_masker.mask_row(row, &mut output))?;
+    let mut text = String::with_capacity(byte_count + byte_count / 8);
+    let output = if is_sql_ascii {
+        let mut bytes = text.into_bytes();
+        rows.iter().try_for_each(|row| row_masker.mask_byte_row(row, &mut bytes))?;
+        bytes
+    } else {
+        rows.iter().try_for_each(|row| row_masker.mask_row(row, &mut text))?;
+        text.into_bytes()
+    };
     progress.update(|report| {
         report.row_count += rows.len() as u64;
         report.byte_count += byte_count as u64;
@@ -279,9 +274,10 @@ fn mask_batch(
     Ok(output.into())
 }
 
-impl Chunk {
-    fn is_whole_table(&self) -> bool {
-        self.first_page == 0 && self.end_page.is_none()
+impl TableCopy {
+    /// `None` is the end of the table.
+    fn estimate_bytes_before(&self, page: Option<u64>) -> u64 {
+        page.map_or(self.size_bytes, |page| self.size_bytes / self.page_count.max(1) * page)
     }
 
     fn format_statements(&self, pages: (u64, Option<u64>)) -> (String, String) {

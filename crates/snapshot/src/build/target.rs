@@ -42,6 +42,28 @@ pub(crate) struct Target {
     settings: BTreeMap<String, String>,
 }
 
+/// One database of a [`Target`].
+pub(crate) struct TargetDatabase {
+    connector: Connector,
+    name: String,
+}
+
+impl TargetDatabase {
+    /// Executes `script` in one transaction, without production's event triggers.
+    pub(crate) async fn execute_migration(&self, script: &str) -> Result<()> {
+        let script = format!("SET session_replication_role = replica;\n{script}");
+        let result = self.connect().await?.batch_execute(&script).await;
+        Ok(result.describe_sql("change the follower's schema")?)
+    }
+
+    pub(crate) async fn connect(&self) -> Result<Client> {
+        let client = self.connector.connect(&self.name).await?;
+        let result = client.batch_execute(SEARCH_PATH_STATEMENT).await;
+        result.describe_sql("set the search path")?;
+        Ok(client)
+    }
+}
+
 impl Target {
     /// Starts the cluster in `data_directory`, after creating it if it does not exist.
     pub(crate) async fn start(
@@ -97,11 +119,13 @@ impl Target {
         self.server.connector()
     }
 
+    /// The result is valid until the server restarts.
+    pub(crate) fn select_database(&self, name: &str) -> TargetDatabase {
+        TargetDatabase { connector: self.connector().clone(), name: name.into() }
+    }
+
     pub(crate) async fn connect(&self) -> Result<Client> {
-        let client = self.connector().connect(&self.database_name).await?;
-        let result = client.batch_execute(SEARCH_PATH_STATEMENT).await;
-        result.describe_sql("set the search path")?;
-        Ok(client)
+        self.select_database(&self.database_name).connect().await
     }
 
     /// Makes logical decoding report whole rows of every present and future table.

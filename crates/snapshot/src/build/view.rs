@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use shadowtee_config::DatabaseConfig;
 use shadowtee_database::{SEARCH_PATH_STATEMENT, SqlContext};
 use tokio_postgres::Client;
 
 use crate::Source;
 use crate::error::{Result, SnapshotError};
 use crate::source::LockMonitor;
+use crate::source::standby::wait_for_replay;
 
 const BEGIN_STATEMENT: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ";
 /// Exports the snapshot, unless `$1` is true and it has a running transaction.
@@ -38,6 +40,12 @@ fn format_import_statement(snapshot_name: &str) -> String {
 }
 
 impl SourceView {
+    /// Takes a snapshot that has production's commits so far, also if the source is a standby.
+    pub(crate) async fn open_current(config: &DatabaseConfig) -> Result<Self> {
+        wait_for_replay(config).await?;
+        Self::open(&Source::new(config)?, None).await
+    }
+
     /// Imports the snapshot `slot_snapshot_name` of a replication slot, or takes a new one.
     pub(crate) async fn open(source: &Source, slot_snapshot_name: Option<&str>) -> Result<Self> {
         let client = source.connect().await?;

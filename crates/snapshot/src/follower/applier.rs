@@ -5,19 +5,20 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::Timestamp;
 use shadowtee_database::replication::Lsn;
 use shadowtee_database::{
-    ChangeLogWriter, DatabaseError, LoggedTransaction, SnapshotStore, SourceWriter, StatementError,
-    StoredRows,
+    ChangeLogWriter, DatabaseError, LoggedTransaction, Segment, SnapshotStore, SourceWriter,
+    StatementError, StoredRows,
 };
 use tokio::task::JoinHandle;
 
 use super::batch::{Batch, Commit};
 use super::overlap::CommitId;
 use super::watermark::LogTime;
-use crate::build::Target;
+use crate::build::TargetDatabase;
 use crate::error::{Result, SnapshotError};
 
 /// What has been committed to the follower's cluster.
@@ -36,6 +37,20 @@ pub(super) struct AppliedState {
     pub(super) log_time: LogTime,
 }
 
+impl AppliedState {
+    /// Returns the progress of a checkpoint. The format version is that of the checkpoint's context.
+    fn encode(&self) -> Bytes {
+        let fields = (self.position, self.last_commit, &self.truncated_tables, self.log_time);
+        postcard::to_stdvec(&fields).expect("postcard encodes any commit time after 1970").into()
+    }
+
+    pub(super) fn decode(encoded: &[u8]) -> Option<Self> {
+        let (position, last_commit, truncated_tables, log_time) =
+            postcard::from_bytes(encoded).ok()?;
+        Some(Self { position, last_commit, truncated_tables, is_uncertain: false, log_time })
+    }
+}
+
 pub(super) struct Applier {
     /// Absent until a session needs it.
     writer: Option<SourceWriter>,
@@ -44,13 +59,16 @@ pub(super) struct Applier {
     /// Has `log`, while it appends one batch and the next is applied.
     log_task: Option<JoinHandle<(Option<ChangeLogWriter>, LogTime)>>,
     pub(super) applied: AppliedState,
+    /// The log has published what it will ever have of the transactions before this position.
+    pub(super) logged_position: Lsn,
     /// The cluster time through which this process has applied every commit.
     pub(super) complete_through: Timestamp,
 }
 
 impl Applier {
     pub(super) fn new(applied: AppliedState, log: Option<ChangeLogWriter>) -> Self {
-        Self { writer: None, log, log_task: None, applied, complete_through: Timestamp(0) }
+        let (logged_position, complete_through) = (applied.position, Timestamp(0));
+        Self { writer: None, log, log_task: None, applied, logged_position, complete_through }
     }
 
     pub(super) fn has_log(&self) -> bool {
@@ -63,6 +81,7 @@ impl Applier {
             (self.log, self.applied.log_time) = task.await.expect("logging does not panic");
             self.log_task = None;
         }
+        self.logged_position = self.applied.position;
     }
 
     /// Rolls back a partial transaction, and waits for a commit that was cancelled.
@@ -77,7 +96,7 @@ impl Applier {
     }
 
     /// Prepares for the transactions that follow the applied position.
-    pub(super) async fn connect(&mut self, target: &Target) -> Result<()> {
+    pub(super) async fn connect(&mut self, target: &TargetDatabase) -> Result<()> {
         self.disconnect().await?;
         let connect =
             async { Result::<_>::Ok(SourceWriter::create(target.connect().await?).await?) };
@@ -111,15 +130,16 @@ impl Applier {
         self.applied.truncated_tables.extend(batch.truncated_tables.drain(..));
         self.applied.last_commit =
             batch.commits.last().map(|it| it.id).or(self.applied.last_commit);
-        let (end, mut log, mut time) = (batch.end, self.log.take(), self.applied.log_time);
+        let (end, mut log, mut applied) = (batch.end, self.log.take(), self.applied.clone());
         self.log_task = Some(tokio::task::spawn_blocking(move || {
-            if let Some(Err(error)) = log.as_mut().map(|log| log_batch(log, &mut time, batch, rows))
+            if let Some(Err(error)) =
+                log.as_mut().map(|log| log_batch(log, &mut applied, batch, rows))
             {
                 // The follower continues for the next generation.
                 tracing::warn!("the change log ends until the next generation: {error}");
                 log = None;
             }
-            (log, time)
+            (log, applied.log_time)
         }));
         let Some((position, complete_through)) = end else { return Ok(()) };
         self.complete_through = self.complete_through.max(complete_through);
@@ -133,12 +153,38 @@ impl Applier {
         &mut self,
         store: &SnapshotStore,
         timestamp: Timestamp,
+        context: Bytes,
     ) -> Result<()> {
         let mut next = store.open_change_log_writer(timestamp)?;
-        next.publish(self.applied.log_time.complete_through)?;
+        publish_context(&mut next, context, &self.applied)?;
         self.log.take().map_or(Ok(()), |previous| previous.link_to(&next))?;
         self.log = Some(next);
         Ok(())
+    }
+
+    /// Gives the later checkpoints `context`. The log must have been waited for.
+    pub(super) fn log_context(&mut self, context: Bytes) {
+        self.write_to_log(|log, applied| publish_context(log, context, applied));
+    }
+
+    /// Records that the follower has executed `script`. The log must have been waited for.
+    pub(super) fn log_migration(&mut self, script: &str) {
+        self.write_to_log(|log, _| log.append_migration(script));
+    }
+
+    fn write_to_log(
+        &mut self,
+        write: impl FnOnce(&mut ChangeLogWriter, &AppliedState) -> Result<(), DatabaseError>,
+    ) {
+        if let Some(Err(error)) = self.log.as_mut().map(|log| write(log, &self.applied)) {
+            tracing::warn!("the change log ends until the next generation: {error}");
+            self.log = None;
+        }
+    }
+
+    /// The log must have been waited for.
+    pub(super) fn get_log_timestamp(&self) -> Option<Timestamp> {
+        self.log.as_ref().map(|log| log.segment().timestamp)
     }
 
     pub(super) fn end_log(&mut self) {
@@ -146,22 +192,40 @@ impl Applier {
     }
 
     /// Flushes the log to disk, and returns the segment in which it continues.
-    pub(super) fn pause_log(&mut self) -> Result<Option<Timestamp>> {
+    pub(super) fn pause_log(&mut self) -> Result<Option<Segment>> {
         Ok(self.log.take().map(ChangeLogWriter::pause).transpose()?)
     }
 }
 
+fn publish_checkpoint(
+    log: &mut ChangeLogWriter,
+    applied: &AppliedState,
+) -> Result<(), DatabaseError> {
+    log.append_checkpoint(applied.encode())?;
+    log.publish(applied.log_time.complete_through)
+}
+
+fn publish_context(
+    log: &mut ChangeLogWriter,
+    context: Bytes,
+    applied: &AppliedState,
+) -> Result<(), DatabaseError> {
+    log.append_context(context)?;
+    publish_checkpoint(log, applied)
+}
+
+/// `applied` has the position and the log time before `batch`, and gets those after it.
 fn log_batch(
     log: &mut ChangeLogWriter,
-    time: &mut LogTime,
+    applied: &mut AppliedState,
     batch: Batch,
     rows: StoredRows,
 ) -> Result<(), DatabaseError> {
     let mut changes = rows.decode(batch.changes);
-    let Some((_, complete_through)) = batch.end else {
+    let Some((position, complete_through)) = batch.end else {
         return log.stage_changes(&changes.flatten().collect::<Vec<_>>());
     };
-    let previous_watermark = time.complete_through;
+    let (previous_watermark, time) = (applied.log_time.complete_through, &mut applied.log_time);
     for &Commit { change_count, timestamp, time_error, .. } in &batch.commits {
         log.append_transaction(&LoggedTransaction {
             timestamp: time.add_commit(timestamp, time_error),
@@ -171,7 +235,9 @@ fn log_batch(
     }
     time.advance_to(complete_through);
     let has_news = !batch.commits.is_empty() || time.complete_through > previous_watermark;
-    if has_news { log.publish(time.complete_through) } else { Ok(()) }
+    // Production's slot is confirmed up to the position, so a successor must find it in a checkpoint.
+    let has_moved = std::mem::replace(&mut applied.position, position) != position;
+    if has_news || has_moved { publish_checkpoint(log, applied) } else { Ok(()) }
 }
 
 fn to_divergence(error: StatementError) -> SnapshotError {

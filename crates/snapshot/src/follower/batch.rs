@@ -10,6 +10,8 @@ use shadowtee_database::replication::Lsn;
 
 use super::changes::{ChangeMasker, WriteSummary};
 use super::overlap::CommitId;
+use crate::error::Result;
+use crate::error::SnapshotError::Diverged;
 
 /// Whole transactions, or a part of a large one. A `Change` is an unmasked message of the output
 /// plugin at first, and then a [`LoggedChange`].
@@ -37,21 +39,19 @@ impl<Change> Default for Batch<Change> {
 }
 
 impl Batch<Bytes> {
-    /// The error says why the follower no longer matches production.
-    pub(super) fn mask_changes(
-        self,
-        masker: &mut ChangeMasker,
-    ) -> Result<(Batch, WriteSummary), String> {
+    pub(super) fn mask_changes(self, masker: &mut ChangeMasker) -> Result<(Batch, WriteSummary)> {
         let Self { changes: messages, mut commits, mut truncated_tables, end } = self;
         let (mut messages, mut changes) = (messages.into_iter(), Vec::new());
         let mut mask_messages = |masker: &mut ChangeMasker, count: usize| {
             let previous_count = changes.len();
             for message in messages.by_ref().take(count) {
-                let text = str::from_utf8(&message).map_err(|_| "a change is not valid UTF-8")?;
-                match parse_message(text).map_err(|error| error.to_string())? {
-                    Message::Row(row) => changes.extend(masker.mask_row(&row)?),
+                let text = str::from_utf8(&message)
+                    .map_err(|_| Diverged("a change is not valid UTF-8".into()))?;
+                match parse_message(text).map_err(|error| Diverged(error.to_string()))? {
+                    Message::Row(row) => changes.extend(masker.mask_row(row)?),
                     Message::Truncate(names) => {
-                        let (truncations, oids) = masker.convert_truncation(&names)?;
+                        let (truncations, oids) =
+                            masker.convert_truncation(&names).map_err(Diverged)?;
                         changes.extend(truncations);
                         truncated_tables.extend(oids);
                     }
@@ -59,7 +59,7 @@ impl Batch<Bytes> {
                     Message::Commit { .. } | Message::Marker { .. } => {}
                 }
             }
-            Ok::<_, String>(changes.len() - previous_count)
+            Result::<_>::Ok(changes.len() - previous_count)
         };
         for commit in &mut commits {
             commit.change_count = mask_messages(masker, commit.change_count)?;

@@ -8,6 +8,8 @@ use shadowtee_database::LoggedChange;
 use shadowtee_database::decoding::{Field, RowMessage, TableName, Value};
 use shadowtee_masking::Masker;
 
+use super::migration::SchemaHistory;
+use crate::error::{Result, SchemaConflict, SnapshotError};
 use crate::masking::ValueMasker;
 use crate::schema::{Column, DatabaseSchema, Table};
 
@@ -17,6 +19,10 @@ struct FollowedTable {
     target: Arc<TableSchema>,
     /// One for each column, or `None` if the table's rows are not copied.
     maskers: Option<Vec<ValueMasker>>,
+    /// These are as in [`SchemaHistory`].
+    added_columns: BTreeMap<String, Option<String>>,
+    dropped_columns: BTreeSet<String>,
+    creator_id: Option<u32>,
 }
 
 /// What the changes of a batch have written.
@@ -25,29 +31,47 @@ pub(super) struct WriteSummary {
     pub(super) transaction_ids: Vec<u32>,
     pub(super) table_oids: BTreeSet<u32>,
     /// The OID of a table, and the ID of a transaction that has inserted into it and not truncated it.
-    pub(super) appends: BTreeSet<(u32, u32)>,
+    /// The value is the ID of the last transaction that has truncated the table before.
+    pub(super) appends: BTreeMap<(u32, u32), Option<u32>>,
+    /// The same key for a transaction that has inserted into it after its last truncation of it.
+    pub(super) reloads: BTreeSet<(u32, u32)>,
 }
 
 /// The transaction whose changes are being masked.
 #[derive(Default)]
 struct OpenTransaction {
     id: u32,
-    /// For each table that it has inserted into or truncated, whether it has truncated it.
-    truncations: BTreeMap<u32, bool>,
+    truncated_oids: BTreeSet<u32>,
+    /// The tables that it has inserted into, and not truncated since.
+    filled_oids: BTreeSet<u32>,
 }
 
-/// Its errors say why the follower no longer matches production, and contain no value.
+/// Its errors contain no value.
+#[derive(Default)]
 pub(super) struct ChangeMasker {
+    ignored_names: BTreeSet<(String, String)>,
     /// By schema and name.
     tables: HashMap<String, HashMap<String, FollowedTable>>,
     transaction: OpenTransaction,
+    /// By a table's OID, the ID of the last transaction that has truncated it.
+    truncation_ids: HashMap<u32, u32>,
     summary: WriteSummary,
 }
 
 impl ChangeMasker {
-    pub(super) fn new(schema: &DatabaseSchema, copied_tables: &[&Table], masker: &Masker) -> Self {
+    pub(super) fn load_tables(
+        &mut self,
+        schema: &DatabaseSchema,
+        copied_tables: &[&Table],
+        masker: &Masker,
+        history: &SchemaHistory,
+    ) {
         let mut tables = HashMap::<_, HashMap<_, _>>::new();
-        let all_tables = schema.tables.iter().map(|table| (table, false));
+        let all_tables = schema
+            .tables
+            .iter()
+            .filter(|table| !history.detached_oids.contains(&table.oid))
+            .map(|table| (table, false));
         for (table, is_copied) in all_tables.chain(copied_tables.iter().map(|&table| (table, true)))
         {
             // Masking can move a row to another partition, so rows go through the root if they can.
@@ -70,13 +94,26 @@ impl ChangeMasker {
                     has_unenforced_constraint: false,
                 }),
                 maskers: is_copied.then(|| maskers.collect()),
+                added_columns: history.added_columns.get(&table.oid).cloned().unwrap_or_default(),
+                dropped_columns: history
+                    .dropped_columns
+                    .get(&table.oid)
+                    .cloned()
+                    .unwrap_or_default(),
+                creator_id: history.creator_ids.get(&table.oid).copied(),
             };
             tables
                 .entry(table.name.schema.clone())
                 .or_default()
                 .insert(table.name.name.clone(), followed);
         }
-        Self { tables, transaction: OpenTransaction::default(), summary: WriteSummary::default() }
+        (self.tables, self.ignored_names) = (tables, history.ignored_names.clone());
+        self.summary = WriteSummary::default();
+    }
+
+    /// The stream has passed the creation of every table.
+    pub(super) fn forget_creators(&mut self) {
+        self.tables.values_mut().flat_map(HashMap::values_mut).for_each(|it| it.creator_id = None);
     }
 
     pub(super) fn begin_transaction(&mut self, id: u32) {
@@ -85,11 +122,18 @@ impl ChangeMasker {
     }
 
     pub(super) fn end_transaction(&mut self) {
-        let OpenTransaction { id, truncations } = std::mem::take(&mut self.transaction);
-        for (oid, _) in truncations.into_iter().filter(|&(_, is_truncated)| !is_truncated) {
-            self.summary.table_oids.insert(oid);
-            self.summary.appends.insert((oid, id));
+        let OpenTransaction { id, truncated_oids, filled_oids } =
+            std::mem::take(&mut self.transaction);
+        for oid in filled_oids {
+            let WriteSummary { table_oids, appends, reloads, .. } = &mut self.summary;
+            table_oids.insert(oid);
+            if truncated_oids.contains(&oid) {
+                reloads.insert((oid, id));
+            } else {
+                appends.insert((oid, id), self.truncation_ids.get(&oid).copied());
+            }
         }
+        self.truncation_ids.extend(truncated_oids.into_iter().map(|oid| (oid, id)));
     }
 
     /// Describes the changes since the last call.
@@ -97,24 +141,43 @@ impl ChangeMasker {
         std::mem::take(&mut self.summary)
     }
 
-    /// Ignores a relation that the follower does not have. The check of the batch finds a new
-    /// partition, and the next schema check any other new table.
-    pub(super) fn mask_row(
-        &mut self,
-        row: &RowMessage<'_>,
-    ) -> Result<Option<LoggedChange>, String> {
+    /// Returns `None` for a relation whose rows are not copied.
+    pub(super) fn mask_row(&mut self, mut row: RowMessage<'_>) -> Result<Option<LoggedChange>> {
         let tables = self.tables.get_mut(&*row.table.schema);
-        let Some(FollowedTable { table, target, maskers: Some(maskers) }) =
-            tables.and_then(|tables| tables.get_mut(&*row.table.name))
+        let Some(followed) = tables.and_then(|tables| tables.get_mut(&*row.table.name)) else {
+            let name = (row.table.schema.into_owned(), row.table.name.into_owned());
+            return match self.ignored_names.contains(&name) {
+                true => Ok(None),
+                false => Err(SnapshotError::SchemaChanged(SchemaConflict::Relation(name))),
+            };
+        };
+        let FollowedTable {
+            table,
+            target,
+            maskers: Some(maskers),
+            added_columns,
+            dropped_columns,
+            creator_id,
+        } = followed
         else {
             return Ok(None);
         };
-        if !has_columns_of(row, table) {
-            return Err(format!("the columns of {} changed", table.name));
+        if creator_id.is_some_and(|id| (self.transaction.id.wrapping_sub(id) as i32) < 0) {
+            return Err(SnapshotError::Diverged(format!(
+                "an earlier table may have had the name {}",
+                table.name
+            )));
+        }
+        for fields in row.old_fields.iter_mut().chain([&mut row.new_fields]) {
+            fields.retain(|field| !dropped_columns.contains(&*field.name));
+        }
+        if !has_columns_of(&row, table, added_columns) {
+            let reason = format!("the columns of {} changed", table.name);
+            return Err(SnapshotError::SchemaChanged(SchemaConflict::Mismatch(reason)));
         }
         self.summary.table_oids.insert(table.oid);
         if row.operation == RowOperation::Insert {
-            self.transaction.truncations.entry(table.oid).or_default();
+            self.transaction.filled_oids.insert(table.oid);
         }
         let has_key = table.columns.iter().any(|column| column.is_replica_identity);
         let old_fields = row.old_fields.as_deref().unwrap_or(&row.new_fields);
@@ -126,11 +189,17 @@ impl ChangeMasker {
                 // The follower computes it from the masked columns.
                 _ if column.is_generated => Ok(None),
                 Value::Null => Ok(None),
-                Value::Unchanged => Err(format!("a change of {} lacks a value", table.name)),
+                Value::Unchanged => Err(SnapshotError::Diverged(format!(
+                    "a change of {} lacks a value",
+                    table.name
+                ))),
                 Value::Text(text) => {
                     let mut output = String::with_capacity(text.len());
                     masker.mask_value(text, &mut output).map(|()| Some(output)).map_err(|cause| {
-                        format!("cannot mask {}.{}: {cause}", table.name, column.name)
+                        SnapshotError::Diverged(format!(
+                            "cannot mask {}.{}: {cause}",
+                            table.name, column.name
+                        ))
                     })
                 }
             };
@@ -150,7 +219,8 @@ impl ChangeMasker {
                     unchanged_columns.extend((!is_identifying).then_some(index as u16));
                 }
                 Some(value) => new_values.push(mask(value)?),
-                None => {}
+                None if row.operation == RowOperation::Delete => {}
+                None => new_values.push(added_columns[&column.name].clone()),
             }
         }
         let row =
@@ -177,19 +247,30 @@ impl ChangeMasker {
             unchanged_columns: Vec::new(),
         });
         let oids: Vec<_> = tables.iter().map(|followed| followed.table.oid).collect();
-        self.transaction.truncations.extend(oids.iter().map(|&oid| (oid, true)));
+        self.transaction.truncated_oids.extend(&oids);
+        self.transaction.filled_oids.retain(|oid| !oids.contains(oid));
         Ok((changes.collect(), oids))
     }
 }
 
-/// Whether the fields of `row` have the names and types that the maskers of `table` expect.
-fn has_columns_of(row: &RowMessage<'_>, table: &Table) -> bool {
+/// Whether the fields of `row` have the names and types that the maskers of `table` expect. They can lack
+/// last columns that are among `added_columns`.
+fn has_columns_of(
+    row: &RowMessage<'_>,
+    table: &Table,
+    added_columns: &BTreeMap<String, Option<String>>,
+) -> bool {
     let columns = table.columns.iter().map(|column| (&*column.name, &*column.decoded_type_name));
     let new_fields = row.new_fields.iter().map(|field| (&*field.name, field.type_name));
+    let has_new_fields = new_fields.eq(columns.clone().take(row.new_fields.len()))
+        && columns
+            .clone()
+            .skip(row.new_fields.len())
+            .all(|(name, _)| added_columns.contains_key(name));
     // The old fields are a subsequence of the columns.
     let (mut old_fields, mut remaining_columns) =
         (row.old_fields.iter().flatten(), columns.clone());
-    (row.operation == RowOperation::Delete || new_fields.eq(columns))
+    (row.operation == RowOperation::Delete || has_new_fields)
         && old_fields
             .all(|field| remaining_columns.any(|column| column == (&*field.name, field.type_name)))
 }

@@ -19,12 +19,31 @@ pub(super) const WAL_LIMIT_PROBLEM: &str =
 const SERVER_PROBLEMS: [(&str, &str); 5] = [
     ("has_logical_wal", "wal_level is not logical"),
     ("limits_retained_wal", WAL_LIMIT_PROBLEM),
-    ("may_replicate", "the role in database.source_url lacks REPLICATION"),
+    ("may_replicate", "the role in {key} lacks REPLICATION"),
     ("can_decode", "a standby can decode only from PostgreSQL 16"),
     ("is_utf8", "the database's encoding is not UTF8"),
 ];
 
-/// Returns every reason why production cannot be followed.
+/// Returns the problems of each database of `server`, which share the follower's cluster.
+pub async fn list_server_problems(
+    server: &[DatabaseConfig],
+    masker: &Masker,
+) -> Result<Vec<Vec<String>>> {
+    let mut lists = Vec::<Vec<String>>::new();
+    for config in server {
+        let masker =
+            config.name.as_ref().map_or_else(|| masker.clone(), |it| masker.for_database(it));
+        let mut problems = list_follow_problems(config, &masker).await?;
+        if lists.first().is_some_and(|first| !first.is_empty()) {
+            let key = server[0].format_key("source_url");
+            problems.push(format!("it shares a server with {key}, which is not followed"));
+        }
+        lists.push(problems);
+    }
+    Ok(lists)
+}
+
+/// Returns every reason why the database of `config` cannot be followed.
 pub async fn list_follow_problems(config: &DatabaseConfig, masker: &Masker) -> Result<Vec<String>> {
     let view = SourceView::open(&Source::new(config)?, None).await?;
     let schema = DatabaseSchema::read(&view.client).await?;
@@ -32,7 +51,8 @@ pub async fn list_follow_problems(config: &DatabaseConfig, masker: &Masker) -> R
     let row = view.client.query_one(include_str!("preconditions.sql"), &[]).await;
     let row = row.describe_sql("check production's replication settings")?;
     let problems = SERVER_PROBLEMS.into_iter().filter(|(column, _)| !row.get::<_, bool>(column));
-    let mut problems: Vec<String> = problems.map(|(_, problem)| problem.into()).collect();
+    let key = config.format_key("source_url");
+    let mut problems = Vec::from_iter(problems.map(|(_, problem)| problem.replace("{key}", &key)));
     if row
         .get::<_, Option<&str>>("synchronous_standby_names")
         .is_some_and(can_be_synchronous_standby)
@@ -50,7 +70,8 @@ pub async fn list_follow_problems(config: &DatabaseConfig, masker: &Masker) -> R
         let names: Vec<_> = names.take(MAX_LISTED_TABLE_COUNT).collect();
         if !names.is_empty() {
             problems.push(format!(
-                "{problem}, and are not in database.snapshot.empty_tables: {}",
+                "{problem}, and are not in {}: {}",
+                config.format_key("snapshot.empty_tables"),
                 names.join(", ")
             ));
         }

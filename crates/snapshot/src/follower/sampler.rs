@@ -15,9 +15,11 @@ use super::preconditions::{
     SYNCHRONOUS_STANDBY_PROBLEM, WAL_LIMIT_PROBLEM, can_be_synchronous_standby,
 };
 use crate::error::{Result, SnapshotError};
+use crate::source::standby::Primary;
 use crate::{SnapshotBuilder, Source};
 
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+const PRIMARY_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const CLUSTER_CLOCK_INTERVAL: Duration = Duration::from_secs(1);
 /// The follower stops this long after the last request that confirmed its fingerprint.
 const POLICY_LEASE: Duration = Duration::from_secs(5);
@@ -75,8 +77,11 @@ pub(super) struct Sample {
     pub(super) is_standby: bool,
     /// The end of the WAL that the server can decode.
     pub(super) decodable: WalBound,
-    /// The end of the WAL that is written. It can stay unflushed while no transaction commits.
+    /// The end of the WAL that the primary is known to have written. It can stay unflushed while no
+    /// transaction commits.
     pub(super) written: Option<WalBound>,
+    /// An asynchronous commit is visible before it is flushed, for at most this long.
+    flush_delay: Duration,
     cluster_clock: ClockBounds,
     production_clock: ClockBounds,
 }
@@ -116,12 +121,26 @@ impl Sampler {
         let latest = Arc::new(Mutex::new(first));
         let (builder, shared) = (builder.clone(), latest.clone());
         let task = tokio::spawn(async move {
+            let primary_bound = Mutex::new(None);
+            let sample_primary = async {
+                while first.is_standby
+                    && let Err(error) =
+                        track_primary(&builder, &client, &shared, &primary_bound).await
+                {
+                    tracing::warn!("the change log advances only with commits: {error}");
+                    tokio::time::sleep(PRIMARY_RETRY_INTERVAL).await;
+                }
+                std::future::pending().await
+            };
             let sample_production = async {
                 loop {
                     tokio::time::sleep(SAMPLE_INTERVAL).await;
                     let previous = Some(shared.lock().production_clock);
                     match take_sample(&client, &statement, &cluster_clock, previous).await {
-                        Ok(sample) => *shared.lock() = sample,
+                        Ok(sample) => {
+                            let written = primary_bound.lock().take().or(sample.written);
+                            *shared.lock() = Sample { written, ..sample };
+                        }
                         Err(error) => return error,
                     }
                 }
@@ -148,6 +167,7 @@ impl Sampler {
                 error = renew_lease => error,
                 error = sample_production => error,
                 error = sample_cluster => error,
+                error = sample_primary => error,
             }
         });
         Ok(Self { latest, policy_confirmed_at, task })
@@ -169,6 +189,23 @@ impl Sampler {
 impl Drop for Sampler {
     fn drop(&mut self) {
         self.task.abort();
+    }
+}
+
+/// Keeps `bound` at the position of the primary of `standby`. Returns at once without `primary_url`.
+async fn track_primary(
+    builder: &SnapshotBuilder,
+    standby: &Client,
+    latest: &Mutex<Sample>,
+    bound: &Mutex<Option<WalBound>>,
+) -> Result<()> {
+    let Some(primary) = Primary::connect(&builder.config, standby).await? else { return Ok(()) };
+    loop {
+        let Sample { cluster_clock, flush_delay, .. } = *latest.lock();
+        let timestamp = cluster_clock.shift_to(Instant::now()).earliest - flush_delay;
+        let position = primary.read_position().await?;
+        *bound.lock() = Some(WalBound { position, timestamp });
+        tokio::time::sleep(SAMPLE_INTERVAL).await;
     }
 }
 
@@ -203,6 +240,8 @@ async fn take_sample(
         return Err(SnapshotError::Diverged(WAL_LIMIT_PROBLEM.into()));
     }
     let cluster_clock = cluster_clock.lock().shift_to(reading.instant);
+    let flush_delay =
+        Duration::from_millis(row.get::<_, i64>("max_flush_delay_milliseconds").unsigned_abs());
     let mut sample = Sample {
         taken_at,
         is_standby,
@@ -211,12 +250,10 @@ async fn take_sample(
             timestamp: Timestamp(0),
         },
         written: None,
+        flush_delay,
         cluster_clock,
         production_clock: previous_clock.map_or(reading, |clock| clock.refine(reading)),
     };
-    // An asynchronous commit is visible before it is flushed, for at most this long.
-    let flush_delay =
-        Duration::from_millis(row.get::<_, i64>("max_flush_delay_milliseconds").unsigned_abs());
     let written_timestamp = if is_standby {
         let converted =
             row.get::<_, Option<_>>("primary_time").map(|time| sample.convert_time(time));

@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use super::applier::Applier;
 use super::batch::{Batch, Commit};
 use super::changes::ChangeMasker;
+use super::confirmation::Confirmation;
 use super::overlap::{CommitId, Overlap, create_restore_error};
 use super::sampler::{SAMPLE_INTERVAL, Sample, Sampler};
 use super::table_versions::VersionChecker;
@@ -24,7 +25,7 @@ use crate::error::{Result, SnapshotError};
 
 /// Of decoded changes. A transaction that is larger is applied and logged in parts.
 const BATCH_BYTES: usize = 1 << 20;
-/// How often production may recycle the applied WAL.
+/// How often production may recycle the WAL whose changes are durable.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(1);
 /// The server answers each request, so this much silence means that the connection is broken.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -33,8 +34,11 @@ pub(super) struct Session {
     connection: ReplicationConnection,
     sampler: Sampler,
     sample: Sample,
+    /// When the session began. A promotion starts another timeline.
+    was_standby: bool,
     version_checker: Arc<VersionChecker>,
     overlap: Overlap,
+    confirmation: Confirmation,
     watermark: Watermark,
     /// The complete transactions that have not been passed on, and their decoded size.
     batch: (Batch<Bytes>, usize),
@@ -63,6 +67,7 @@ impl Session {
         mut sampler: Sampler,
         version_checker: VersionChecker,
         overlap: Overlap,
+        confirmation: Confirmation,
         position: Lsn,
     ) -> Result<Self> {
         let sample = sampler.get_sample().await?;
@@ -72,8 +77,10 @@ impl Session {
         }
         Ok(Self {
             connection,
+            was_standby: sample.is_standby,
             sample,
             overlap,
+            confirmation,
             sampler,
             version_checker: Arc::new(version_checker),
             watermark: Watermark::default(),
@@ -105,27 +112,27 @@ impl Session {
                     Ok((batch, writes)) => {
                         version_checker.check_writes(&writes).await.map(|()| batch)
                     }
-                    Err(reason) => Err(SnapshotError::Diverged(reason)),
+                    Err(error) => Err(error),
                 };
                 // The batches that precede an error are still applied.
                 let _ = masked_sender.send(result).await;
             }
             Ok(())
         };
-        let applied_position = AtomicU64::new(applier.applied.position.0);
+        let logged_position = AtomicU64::new(applier.logged_position.0);
         let applied = CancellationToken::new();
         let apply = async {
             let _applied_guard = applied.drop_guard_ref();
             while let Some(batch) = masked_batches.recv().await {
                 applier.apply_batch(batch?).await?;
-                applied_position.store(applier.applied.position.0, Ordering::Relaxed);
+                logged_position.store(applier.logged_position.0, Ordering::Relaxed);
             }
             applier.wait_for_log().await;
             Ok(())
         };
         // The batches that precede a broken connection are still applied.
         let receive = async {
-            Ok(match self.receive_batches(sender, &applied_position, stop).await {
+            Ok(match self.receive_batches(sender, &logged_position, stop).await {
                 Ok(()) => self.send_status_during(applied.cancelled()).await,
                 Err(error) => Err(error),
             })
@@ -136,7 +143,7 @@ impl Session {
     async fn receive_batches(
         &mut self,
         sender: mpsc::Sender<Batch<Bytes>>,
-        applied_position: &AtomicU64,
+        logged_position: &AtomicU64,
         stop: &StopCondition<'_>,
     ) -> Result<()> {
         let mut ticks = tokio::time::interval(SAMPLE_INTERVAL);
@@ -146,7 +153,7 @@ impl Session {
             tokio::select! {
                 biased;
                 _ = ticks.tick() => {
-                    self.handle_tick(Lsn(applied_position.load(Ordering::Relaxed))).await?;
+                    self.handle_tick(Lsn(logged_position.load(Ordering::Relaxed))).await?;
                     // After a wait for the later stages, a nearly empty batch would leave one idle.
                     is_batch_due |= sent_at.elapsed() >= SAMPLE_INTERVAL / 2;
                 }
@@ -191,20 +198,24 @@ impl Session {
         }
     }
 
-    async fn handle_tick(&mut self, applied_position: Lsn) -> Result<()> {
+    async fn handle_tick(&mut self, logged_position: Lsn) -> Result<()> {
         self.sample = self.sampler.get_sample().await?;
+        if self.was_standby && !self.sample.is_standby {
+            return Err(SnapshotError::Promoted);
+        }
         let Sample { taken_at, decodable, written, .. } = self.sample;
         self.watermark.add_sample(taken_at, decodable, written);
         if self.last_event_at.elapsed() > SILENCE_TIMEOUT {
             let reason = format!("production has sent nothing for {SILENCE_TIMEOUT:?}");
             return Err(DatabaseError::Replication(reason).into());
         }
+        let durable_position = self.confirmation.update_position(logged_position);
         // Only a client that has reported a flush position can be a synchronous standby. So this
         // reports one only after a recent check of the setting, and withdraws it in the same packet.
         let is_confirmation_due = self.confirmed_at.elapsed() >= CONFIRMATION_INTERVAL;
         if is_confirmation_due {
             if taken_at > self.confirmed_at && self.overlap.is_passed {
-                self.connection.queue_status(self.received_position, Some(applied_position), false);
+                self.connection.queue_status(self.received_position, durable_position, false);
             }
             self.connection.queue_status(self.received_position, None, false);
             self.confirmed_at = Instant::now();

@@ -8,7 +8,9 @@ use shadowtee_database::replication::Lsn;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
-use crate::error::Result;
+use super::slot_records::forget_slot;
+use crate::error::{Result, SnapshotError};
+use crate::source::SourceLocation;
 use crate::{SnapshotBuilder, Source};
 
 /// A slot with this name but another plugin or database is somebody else's.
@@ -33,18 +35,56 @@ pub async fn has_slot(config: &DatabaseConfig, name: &str) -> Result<bool> {
     Ok(row.describe_sql("read the replication slot")?.is_some())
 }
 
-/// Drops the slot that the store of `builder` has recorded, if any, and then the record.
+/// Drops the slot that the store of `builder` has recorded, if any, and then the record. It fails unless the
+/// cluster confirms that this node is still in charge, since the slot may be another node's by now.
 pub(crate) async fn drop_recorded_slot(builder: &SnapshotBuilder) -> Result<()> {
-    let SnapshotBuilder { config, store, .. } = builder;
+    let SnapshotBuilder { config, store, fingerprint_reader, .. } = builder;
+    fingerprint_reader().await.ok_or(SnapshotError::UnconfirmedPolicy)?;
     if store.may_have_slot() {
         drop_slot(config, &store.read_slot_name(config)?).await?;
+        forget_slot(store, config)?;
     }
-    Ok(store.remove_slot_marker()?)
+    Ok(())
 }
 
 /// Drops the follower's replication slot `name`, if production has it. It fails while a follower uses it.
 pub async fn drop_slot(config: &DatabaseConfig, name: &str) -> Result<()> {
-    let client = Source::new(config)?.connect().await?;
+    drop_slot_on(&Source::new(config)?.connect().await?, name).await
+}
+
+/// Drops the slot `name` at `location`, unless that is another address of one of `databases` with that slot.
+/// It sends the credentials of a database there only if its server has the system identifier `system`.
+pub(super) async fn drop_unused_slot(
+    databases: &[DatabaseConfig],
+    location: &SourceLocation,
+    system: Option<&str>,
+    name: &str,
+) -> Result<()> {
+    let (mut relatives, mut users) = (Vec::new(), Vec::new());
+    for config in databases {
+        let source = Source::new(config)?;
+        let identity = identify_database(&source.connect().await?).await?;
+        relatives.extend((system == Some(&identity.0)).then_some(source));
+        users.extend((config.snapshot.slot_name == name).then_some(identity));
+    }
+    let reason = "no current source is that server or one of its replicas";
+    let relative = relatives.first().ok_or_else(|| SnapshotError::Refused(reason.into()))?;
+    let former = relative.with_location(location).connect().await?;
+    match users.contains(&identify_database(&former).await?) {
+        true => Ok(()),
+        false => drop_slot_on(&former, name).await,
+    }
+}
+
+/// Returns the system identifier, and a text that differs between a database and that of a standby.
+async fn identify_database(client: &Client) -> Result<(String, String)> {
+    let query = "SELECT system_identifier, \
+        extract(epoch FROM pg_postmaster_start_time()) || current_database() FROM pg_control_system()";
+    let row = client.query_one(query, &[]).await.describe_sql("identify production's server")?;
+    Ok(((row.get::<_, i64>(0) as u64).to_string(), row.get(1)))
+}
+
+async fn drop_slot_on(client: &Client, name: &str) -> Result<()> {
     let statement = format!("SELECT pg_drop_replication_slot(slot_name) {OWN_SLOT}");
     let deadline = Instant::now() + RELEASE_TIMEOUT;
     loop {

@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use shadowtee_database::{DatabaseError, SqlContext};
-use tokio_postgres::{Client, Row, Statement};
+use tokio_postgres::{Client, Row, SimpleQueryMessage, Statement};
 
 use super::changes::WriteSummary;
-use crate::error::{Result, SnapshotError};
+use crate::error::{Result, SchemaConflict, SnapshotError};
 use crate::schema::{DatabaseSchema, Table};
 
 const VERSIONS_QUERY: &str = include_str!("table_versions.sql");
@@ -33,6 +33,28 @@ pub(super) struct TableVersion {
 pub(super) type TableVersions = BTreeMap<u32, TableVersion>;
 
 impl TableVersion {
+    /// Whether `next` differs only by added or dropped columns, if `has_new_columns`, and by partitions, if
+    /// `has_new_partitions`.
+    pub(super) fn can_become(
+        &self,
+        next: &Self,
+        has_new_columns: bool,
+        has_new_partitions: bool,
+    ) -> bool {
+        let [old_types, new_types] = [self, next].map(|version| {
+            BTreeSet::from_iter(version.types.iter().flat_map(|types| types.split_terminator(')')))
+        });
+        let has_same_types = old_types == new_types
+            || has_new_columns
+                && (old_types.is_subset(&new_types) || new_types.is_subset(&old_types));
+        let gains_toast_table = has_new_columns
+            && self.keyless_toast_oid == Some(0)
+            && next.keyless_toast_oid.is_some();
+        has_same_types
+            && (self.children == next.children || has_new_partitions)
+            && (self.keyless_toast_oid == next.keyless_toast_oid || gains_toast_table)
+    }
+
     fn from_row(row: &Row) -> Self {
         Self {
             children: row.get("children"),
@@ -61,18 +83,31 @@ pub(super) struct VersionChecker {
     client: Client,
     statement: Statement,
     expected_versions: TableVersions,
+    /// By OID, as of the last schema check.
+    file_nodes: BTreeMap<u32, u32>,
     parent_oids: BTreeSet<u32>,
 }
 
 impl VersionChecker {
-    pub(super) async fn create(client: Client, versions: &TableVersions) -> Result<Self> {
-        let settings = "SET plan_cache_mode = force_generic_plan; SET jit = off";
+    pub(super) async fn create(
+        client: Client,
+        versions: &TableVersions,
+        file_nodes: &BTreeMap<u32, u32>,
+    ) -> Result<Self> {
+        let settings =
+            "SET plan_cache_mode = force_generic_plan; SET jit = off; SET lock_timeout = '1s'";
         let ((), statement) =
             tokio::try_join!(client.batch_execute(settings), client.prepare(VERSIONS_QUERY))
                 .describe_sql("read production's tables")?;
         let parents = versions.iter().filter(|(_, version)| version.children.is_some());
         let parent_oids = parents.map(|(&oid, _)| oid).collect();
-        Ok(Self { client, statement, expected_versions: versions.clone(), parent_oids })
+        Ok(Self {
+            client,
+            statement,
+            expected_versions: versions.clone(),
+            file_nodes: file_nodes.clone(),
+            parent_oids,
+        })
     }
 
     /// Fails if a table of `writes` or a partitioned table has changed, up to a moment after them.
@@ -85,20 +120,59 @@ impl VersionChecker {
         for row in self.read_current_rows(&oids, &writes.transaction_ids).await? {
             let (oid, version) = (row.get("oid"), TableVersion::from_row(&row));
             if version != self.expected_versions[&oid] {
-                return Err(SnapshotError::Diverged(format!(
+                return Err(SnapshotError::SchemaChanged(SchemaConflict::Mismatch(format!(
                     "production has rewritten the table with the OID {oid}, or changed its types or \
                      partitions"
-                )));
+                ))));
             }
             // A rewrite updates the table's row of the catalog, and is decoded as inserts.
             let writer_id = row.get::<_, Option<u32>>("writer_id");
             if version.keyless_toast_oid.is_some()
-                && writer_id.is_some_and(|id| writes.appends.contains(&(oid, id)))
+                && writer_id.is_some_and(|id| writes.appends.contains_key(&(oid, id)))
             {
                 return Err(SnapshotError::Diverged("production has rewritten a table".into()));
             }
+            // Without a TOAST table, the catalog is the same after a truncation and after a rewrite.
+            if version.keyless_toast_oid == Some(0) && !self.excludes_rewrite(&row, writes).await? {
+                return Err(SnapshotError::Diverged(format!(
+                    "production may have rewritten the table with the OID {oid}, which has no key"
+                )));
+            }
         }
         Ok(())
+    }
+
+    /// Whether none of the inserts of `writes` into the table of `row` can be part of a rewrite.
+    async fn excludes_rewrite(&self, row: &Row, writes: &WriteSummary) -> Result<bool> {
+        let (oid, writer_id) = (row.get("oid"), row.get::<_, Option<u32>>("writer_id"));
+        let keys = (oid, 0)..=(oid, u32::MAX);
+        // A later truncation has replaced the file and the catalog's row, which would show a rewrite.
+        if row.get::<_, Option<u32>>("file_node") != self.file_nodes.get(&oid).copied()
+            && writes.appends.range(keys.clone()).any(|(_, &id)| id != writer_id)
+        {
+            return Ok(false);
+        }
+        for &(_, id) in writes.reloads.range(keys) {
+            if !self.is_plain_reload(oid, row.get("quoted_name"), id).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether the transaction `id` wrote the table's first row after it gave the table its current
+    /// file. A rewrite writes the rows first. False if a later transaction has removed that evidence.
+    async fn is_plain_reload(&self, oid: u32, quoted_name: &str, id: u32) -> Result<bool> {
+        // A simple query, so that production releases its lock without waiting for this process.
+        let query = format!(
+            "SELECT FROM ONLY {quoted_name} AS first_row, pg_catalog.pg_class AS class \
+             WHERE first_row.ctid = '(0,1)' AND class.oid = {oid} \
+               AND first_row.xmin = '{id}' AND class.xmin = '{id}' \
+               AND first_row.cmin::text::int8 > class.cmin::text::int8"
+        );
+        let messages = self.client.simple_query(&query).await;
+        let messages = messages.describe_sql("check a table that production has reloaded")?;
+        Ok(messages.iter().any(|message| matches!(message, SimpleQueryMessage::Row(_))))
     }
 
     /// Waits until a query sees the transactions with `transaction_ids`.

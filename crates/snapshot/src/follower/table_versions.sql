@@ -1,7 +1,9 @@
 -- What the decoded changes of each of the tables $1 depend on without describing it, and whether this
 -- query sees each of the 32-bit transaction IDs $2.
 SELECT tables.oid,
+       tables.oid::regclass::text AS quoted_name,
        class.xmin::text::oid AS writer_id,
+       class.relfilenode AS file_node,
        CASE WHEN relkind = 'p' OR relhassubclass THEN (
            SELECT concat_ws(' ', sum(inhrelid::int8), sum(pg_inherits.xmin::text::int8))
            FROM pg_inherits WHERE inhparent = class.oid) END AS children,

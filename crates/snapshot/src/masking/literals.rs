@@ -2,14 +2,27 @@
 //!
 //! The detectors see one word at a time. A name before it, as in `password = $1`, is code.
 
+use std::sync::LazyLock;
+
+use regex::Regex;
 use shadowtee_database::SqlContext;
-use shadowtee_masking::Masker;
+use shadowtee_masking::{Masker, REDACTED_TEXT};
 use tokio_postgres::Client;
 
 use crate::error::Result;
 
 /// A shorter word is no API key and no JWT.
 const MIN_CREDENTIAL_LENGTH: usize = 20;
+/// The password of a libpq connection string, as `dblink` takes one, and that of a URL. The first group is
+/// what precedes it. A value that starts with `%` or `$` is a placeholder.
+static PASSWORD_PATTERNS: LazyLock<[Regex; 3]> = LazyLock::new(|| {
+    [
+        r"(\b(?:dbname|host|hostaddr)=[^\s']*(?: +\w+=[^\s']*)* +password=(?:'')?)[^\s'%$][^\s']*()",
+        r"(\bpassword=(?:'')?)[^\s'%$][^\s']*((?:'')?(?: +\w+=[^\s']*)* +(?:dbname|host|hostaddr)=)",
+        r"(://[^\s':/@]*:)[^\s'%$/@][^\s'/@]*(@)",
+    ]
+    .map(|pattern| Regex::new(pattern).expect("the pattern is valid"))
+});
 
 pub(crate) struct LiteralMasker<'a> {
     masker: &'a Masker,
@@ -26,10 +39,13 @@ impl<'a> LiteralMasker<'a> {
     }
 
     /// Returns `sql` with a token for each email address and each long word after a single quote that
-    /// the detectors recognize.
+    /// the detectors recognize, and without the passwords of connection strings.
     pub(crate) fn mask_sql(&self, sql: &str) -> String {
         // A comment or a dollar-quoted string can have a lone quote, so all that follows the first one counts.
         let (code, rest) = sql.split_at(sql.find('\'').unwrap_or(sql.len()));
+        let rest = PASSWORD_PATTERNS.iter().fold(rest.to_owned(), |text, pattern| {
+            pattern.replace_all(&text, format!("${{1}}{REDACTED_TEXT}${{2}}")).into_owned()
+        });
         let mask_credential = |word: &str| {
             // A number can be a bound, and a word in lower case a name.
             let has_capital = word.bytes().any(|byte| byte.is_ascii_uppercase());
@@ -42,7 +58,7 @@ impl<'a> LiteralMasker<'a> {
             true => self.masker.scrub_text(word),
             false => replace_words(word, "._-", mask_credential),
         };
-        code.to_owned() + &replace_words(rest, "._-+@%$\\", mask_word)
+        code.to_owned() + &replace_words(&rest, "._-+@%$\\", mask_word)
     }
 
     /// The operators in `document@@search.query` and `total-@line.amount` form no address. Nor does a word
@@ -73,6 +89,27 @@ mod tests {
     use shadowtee_masking::{Key, Policy};
 
     use super::*;
+
+    #[test]
+    fn the_password_of_a_connection_string_is_redacted() {
+        let masker = Masker::new(&Key::from_bytes([1; 32]), &Policy::default());
+        let masker = LiteralMasker { masker: &masker, role_names: Vec::new() };
+        for sql in [
+            "SELECT dblink('host=db user=app password=hunter2', 'SELECT 1')",
+            "SELECT dblink('password=hunter2 user=app dbname=shop', 'SELECT 1')",
+            "SELECT dblink('dbname=shop password=''hunter2''', 'SELECT 1')",
+            "SELECT dblink('postgres://app:hunter2@db/shop', 'SELECT 1')",
+        ] {
+            assert_eq!(masker.mask_sql(sql), sql.replace("hunter2", REDACTED_TEXT));
+        }
+        for sql in [
+            "EXECUTE 'UPDATE users SET password=new_password WHERE host=$1'",
+            "SELECT format('host=db password=%s', secret), 'host=db password=' || secret",
+            "SELECT 'host=db password=''' || secret || '''', 'https://api.test:8443/a'",
+        ] {
+            assert_eq!(masker.mask_sql(sql), sql);
+        }
+    }
 
     #[test]
     fn a_format_specifier_a_wildcard_and_an_escape_before_a_domain_stay() {

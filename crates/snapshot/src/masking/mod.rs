@@ -66,6 +66,30 @@ impl RowMasker {
         output.push('\n');
         if start < row.len() { Err("a row has too many columns".into()) } else { Ok(()) }
     }
+
+    /// Like [`mask_row`](Self::mask_row), for an `SQL_ASCII` database. A value that is not UTF-8 is
+    /// masked as Latin-1, so a kept one has the same bytes.
+    pub(crate) fn mask_byte_row(&mut self, row: &[u8], output: &mut Vec<u8>) -> Result<(), String> {
+        let row = row.strip_suffix(b"\n").ok_or("a row is not one line")?;
+        let (mut fields, mut masked) = (row.split(|&byte| byte == b'\t'), String::new());
+        for (index, column) in self.columns.iter_mut().enumerate() {
+            let field = fields.next().ok_or("a row has too few columns")?;
+            let text = str::from_utf8(field)
+                .map_err(|_| String::from_iter(field.iter().copied().map(char::from)));
+            masked.clear();
+            let value = text.as_deref().unwrap_or_else(|latin1| latin1);
+            mask_field(column, value, &mut self.unescaped_value, &mut masked)?;
+            let encode_latin1 = |_| masked.chars().map(|it| u8::try_from(it).ok()).collect();
+            let latin1: Option<Vec<u8>> = text.err().and_then(encode_latin1);
+            output.extend((index > 0).then_some(b'\t'));
+            output.extend(latin1.as_deref().unwrap_or(masked.as_bytes()));
+        }
+        output.push(b'\n');
+        match fields.next().filter(|_| !row.is_empty()) {
+            Some(_) => Err("a row has too many columns".into()),
+            None => Ok(()),
+        }
+    }
 }
 
 fn mask_field(

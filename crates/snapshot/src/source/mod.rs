@@ -2,12 +2,14 @@
 
 mod lock_monitor;
 mod pooler;
+pub(crate) mod standby;
 mod tls;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use shadowtee_config::DatabaseConfig;
 use shadowtee_database::replication::{ReplicationConnection, Socket};
 use shadowtee_database::{
@@ -43,12 +45,30 @@ pub struct Source {
     is_pooler: Arc<AtomicBool>,
 }
 
+/// Where a [`Source`] connects. It has no credentials.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SourceLocation {
+    /// A host name, or the directory of a Unix socket.
+    host: String,
+    port: u16,
+    database_name: String,
+}
+
+impl std::fmt::Display for SourceLocation {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}:{}/{}", self.host, self.port, self.database_name)
+    }
+}
+
 impl Source {
     /// Parses `database.source_url`. Without a password in it, `PGPASSWORD` is used.
     pub fn new(config: &DatabaseConfig) -> Result<Self> {
-        let url = config.source_url.as_deref().ok_or_else(|| "is not set".to_owned());
+        Self::from_url(config.format_key("source_url"), config.source_url.as_deref())
+    }
+
+    fn from_url(key: String, url: Option<&str>) -> Result<Self> {
+        let url = url.ok_or_else(|| "is not set".to_owned());
         // The URL can hold a password, so no message quotes it.
-        let key = config.format_key("source_url");
         url.and_then(|url| Self::parse(key.clone(), url)).map_err(|reason| {
             SnapshotError::Refused(format!(
                 "{key} {reason}. Its form is postgresql://ROLE:PASSWORD@HOST:PORT/DATABASE"
@@ -85,6 +105,20 @@ impl Source {
         // `connect_socket` has already negotiated TLS.
         config.ssl_mode(SslMode::Disable).application_name("shadowtee");
         Ok(Self { key, config, host, port, role, database_name, tls, is_pooler: Arc::default() })
+    }
+
+    pub(crate) fn get_location(&self) -> SourceLocation {
+        let (host, database_name) = (self.format_host(), self.database_name.clone());
+        SourceLocation { host, port: self.port, database_name }
+    }
+
+    /// Returns a source with the same role, password and TLS options that connects to `location`.
+    pub(crate) fn with_location(&self, location: &SourceLocation) -> Self {
+        let SourceLocation { host, port, database_name } = location.clone();
+        let host = if host.starts_with('/') { Host::Unix(host.into()) } else { Host::Tcp(host) };
+        let (key, mut config) = (format!("the former {}", self.key), self.config.clone());
+        config.dbname(&database_name);
+        Self { key, config, host, port, database_name, is_pooler: Arc::default(), ..self.clone() }
     }
 
     /// The name of production's database.

@@ -4,11 +4,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use shadowtee_capture::{
-    BAGGAGE_HEADER, CallContext, Exchange, Headers, MonotonicTime, Outcome, PartialResponse,
-    RawCapture, RawOrigin, Request, Response, SessionHash,
+    BAGGAGE_HEADER, BodyPause, CallContext, Exchange, Headers, MonotonicTime, Outcome,
+    PartialResponse, RawCapture, RawOrigin, Request, Response, SessionHash,
 };
 
-use crate::frame::{FrameKind, Origin, PREFIX_BYTES, Prefix, Summary, is_hop_by_hop};
+use crate::frame::{FrameKind, Origin, PAUSE_FIELD, PREFIX_BYTES, Prefix, Summary, is_hop_by_hop};
 use crate::memory::{CHUNK_BYTES, Segment};
 
 const INITIAL_HEADER_BYTES: usize = 512;
@@ -55,6 +55,8 @@ struct Builder {
     cookies: Vec<u8>,
     response: Response,
     response_body: Vec<u8>,
+    /// The longest pause in `response_body`, and its offset.
+    pause: Option<(Duration, usize)>,
 }
 
 pub(super) fn decode_capture(
@@ -98,6 +100,10 @@ impl Builder {
                 self.request.target = str::from_utf8(value).ok()?.into();
             }
             FrameKind::Authority => self.request.authority = str::from_utf8(value).ok()?.into(),
+            FrameKind::ResponseHeader if name == PAUSE_FIELD => {
+                let duration = Duration::from_nanos(u64::from_le_bytes(value.try_into().ok()?));
+                self.pause = Some((duration, self.response_body.len()));
+            }
             _ if name.starts_with(':') || is_hop_by_hop(name.as_bytes()) => {}
             FrameKind::ResponseHeader => self.response.headers.push(name, value),
             FrameKind::ResponseTrailer => self.response.trailers.push(name, value),
@@ -123,6 +129,8 @@ impl Builder {
         if !self.cookies.is_empty() {
             self.request.headers.push("cookie", &self.cookies);
         }
+        let body_pause = (self.pause)
+            .map(|(duration, offset)| BodyPause::new(duration, offset, self.response_body.len()));
         let request =
             Request { scheme: summary.scheme, body: self.request_body.into(), ..self.request };
         let outcome = summary.status.map_or_else(Outcome::Failure, |status| {
@@ -147,6 +155,7 @@ impl Builder {
             started_at: MonotonicTime(summary.started_at),
             responded_at: MonotonicTime(summary.responded_at),
             body_interval: None,
+            body_pause,
             exchange: Exchange { request, outcome },
             is_oversized: summary.is_oversized,
         }

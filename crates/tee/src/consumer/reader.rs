@@ -316,12 +316,11 @@ impl ConfigWriter {
 }
 
 fn measure_slow_body(capture: &RawCapture, ended_at: u64) -> Option<Range<Duration>> {
-    const MIN_BODY_DURATION: Duration = Duration::from_millis(100);
     let [start, end] = [capture.responded_at.0, ended_at]
         .map(|time| Duration::from_nanos(time.saturating_sub(capture.started_at.0)));
     let is_complete_call = !matches!(capture.origin, RawOrigin::Inbound { .. })
         && capture.exchange.outcome.response().is_some();
-    (is_complete_call && end >= start + MIN_BODY_DURATION).then_some(start..end)
+    (is_complete_call && end >= start + crate::frame::MIN_PAUSE).then_some(start..end)
 }
 
 fn limit_stamp_age(capture: &mut RawCapture, ended_at: u64, max_age: Duration) {

@@ -6,7 +6,6 @@ use shadowtee_capture::{BAGGAGE_HEADER, DropReason, IneligibleReason, SessionHas
 use shadowtee_config::{CaptureConfig, RoutePattern, SessionKey};
 
 use super::baggage::{Skip, parse_member};
-use super::session;
 use crate::RequestHead;
 use crate::frame::Origin;
 
@@ -16,7 +15,7 @@ const RANK_COUNT: f64 = (1_u64 << 32) as f64;
 /// A `CaptureConfig`, prepared for the request thread.
 pub(super) struct Rules {
     pub is_enabled: bool,
-    pub session_key: Option<SessionKey>,
+    pub session_key: Vec<SessionKey>,
     pub sample_ratio: f64,
     pub max_body_bytes: u64,
     include_routes: Vec<RoutePattern>,
@@ -53,14 +52,6 @@ impl Rules {
         } else {
             Err(Skip::Ineligible(IneligibleReason::RouteFilter))
         }
-    }
-
-    pub fn find_session<'a>(
-        &self,
-        mut headers: impl Iterator<Item = (&'a [u8], &'a [u8])>,
-    ) -> Option<SessionHash> {
-        let key = self.session_key.as_ref()?;
-        headers.find_map(|(name, value)| session::find_in_request(key, name, value))
     }
 
     /// Samples and sheds by rank alone, so a host that keeps fewer sessions keeps a subset of what

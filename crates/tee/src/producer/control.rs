@@ -112,7 +112,7 @@ impl Control {
                 shared.rules.store(None);
                 return Err(format!("the ring could be swapped to disk; {SWAP_REMEDY}"));
             }
-            if let Some(SessionKey::Cookie(_)) = config.session_key {
+            if config.session_key.iter().any(SessionKey::is_cookie) {
                 shared.rotations.get_or_init(Default::default);
             }
             shared.rules.store(Some(Arc::new(Rules::compile(&config, now)?)));

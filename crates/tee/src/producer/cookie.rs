@@ -15,13 +15,20 @@ pub(super) struct SessionCookie {
     hash: Option<SessionHash>,
     /// The session of `hash`.
     pub session: Option<SessionHash>,
+    /// How many leading sources of `capture.session_key` the response can set.
+    key_count: usize,
     started_at: MonotonicTime,
 }
 
 impl SessionCookie {
-    pub fn new(shared: &Arc<Shared>, hash: Option<SessionHash>, started_at: MonotonicTime) -> Self {
+    pub fn new(
+        shared: &Arc<Shared>,
+        hash: Option<SessionHash>,
+        key_count: usize,
+        started_at: MonotonicTime,
+    ) -> Self {
         let session = hash.map(|hash| shared.get_session(hash));
-        let cookie = Self { shared: Arc::clone(shared), hash, session, started_at };
+        let cookie = Self { shared: Arc::clone(shared), hash, session, key_count, started_at };
         hash.into_iter().for_each(|hash| cookie.report_other_session(hash));
         cookie
     }
@@ -32,10 +39,10 @@ impl SessionCookie {
         headers: impl Iterator<Item = (&'a [u8], &'a [u8])>,
     ) -> Option<SessionHash> {
         let rules = self.shared.rules.load();
-        let key = rules.as_ref()?.session_key.as_ref()?;
-        let new_hash = headers
-            .filter_map(|(name, value)| session::find_in_response(key, name, value))
-            .last()?;
+        let keys = &rules.as_ref()?.session_key;
+        // The rules can have changed since the request.
+        let keys = keys.get(..self.key_count).unwrap_or(keys);
+        let new_hash = session::find_response_session(keys, headers)?;
         let next_session = match self.shared.get_rotations().zip(self.hash) {
             Some((rotations, old_hash)) => rotations.record_rotation(old_hash, new_hash),
             None => self.shared.get_session(new_hash),
@@ -56,10 +63,9 @@ impl SessionCookie {
         }
     }
 
-    /// Reports a gap if `next_session` lacks this request, or the client's earlier ones.
+    /// Reports a gap if `next_session` lacks this request, and so the link to the client's earlier ones.
     pub fn report_missing_requests(&self, next_session: SessionHash, has_request: bool) {
-        let is_complete = self.session.map_or(has_request, |session| session == next_session);
-        if !is_complete {
+        if !has_request && self.session != Some(next_session) {
             self.report_gap(next_session);
         }
     }

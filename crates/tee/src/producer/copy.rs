@@ -9,14 +9,14 @@ use shadowtee_capture::{
     CallContext, DropReason, Failure, IneligibleReason, MonotonicTime, SessionHash,
 };
 use shadowtee_codec::RpcFormat;
-use shadowtee_config::SessionKey;
 
 use super::baggage::{Member, Skip, build_baggage};
 use super::cookie::SessionCookie;
 use super::open_copies::{OpenStream, get_eviction_reason};
 use super::ring::{Chain, RingFull};
+use super::session::find_request_session;
 use super::tee::Shared;
-use crate::frame::{FrameKind, MAX_SUMMARY_BYTES, Origin, Summary};
+use crate::frame::{FrameKind, MAX_SUMMARY_BYTES, MIN_PAUSE, Origin, PAUSE_FIELD, Summary};
 use crate::{Direction, DroppedRequest, RequestHead, read_monotonic_clock};
 
 const SWITCHING_PROTOCOLS: u16 = 101;
@@ -73,6 +73,9 @@ struct Writer {
     body_budgets: [u64; 2],
     /// Whether it is a gRPC, gRPC-Web or Connect call, and so may be a stream.
     is_rpc: bool,
+    /// When the last part of a call's response body arrived, and the longest pause so far, in nanoseconds.
+    body_received_at: u64,
+    longest_pause: u64,
     has_request_ended: bool,
     has_response_ended: bool,
 }
@@ -246,7 +249,10 @@ impl ExchangeCopy {
     /// Appends to the response body.
     #[inline]
     pub fn push_response_body(&mut self, bytes: &[u8]) {
-        self.update(|writer| writer.write_body(FrameKind::ResponseBody, bytes));
+        self.update(|writer| {
+            writer.record_pause()?;
+            writer.write_body(FrameKind::ResponseBody, bytes)
+        });
     }
 
     /// Appends the response's trailer fields.
@@ -261,6 +267,7 @@ impl ExchangeCopy {
     #[inline]
     pub fn end_response(&mut self) {
         self.update(|writer| {
+            writer.record_pause()?;
             writer.has_response_ended = true;
             writer.publish_if_complete()
         });
@@ -414,13 +421,14 @@ impl Writer {
         }
         let rules = rules.as_ref().ok_or(Skip::Dropped(DropReason::NoLease))?;
         let (id, token) = shared.allocate_id();
-        let has_cookie_key = matches!(rules.session_key, Some(SessionKey::Cookie(_)));
         let started_at = read_monotonic_clock().0;
         let (mut is_provisional, mut admission) = (false, Ok(()));
         let origin = if direction == Direction::Outbound {
             rules.classify_call(head)?
         } else {
-            let mut session = rules.find_session(head.headers.clone());
+            let (mut session, key_count) =
+                find_request_session(&rules.session_key, head.headers.clone());
+            let has_cookie_key = key_count > 0;
             let eligibility = rules.check_route(head);
             // At a `sample_ratio` of 0, no response can create a sampled session.
             is_provisional = has_cookie_key
@@ -429,7 +437,9 @@ impl Writer {
                 && rules.sample_ratio > 0.0;
             if has_cookie_key && (session.is_some() || is_provisional) {
                 let started_at = MonotonicTime(started_at);
-                session = cookie.insert(SessionCookie::new(shared, session, started_at)).session;
+                session = cookie
+                    .insert(SessionCookie::new(shared, session, key_count, started_at))
+                    .session;
             }
             eligibility?;
             let session = session.unwrap_or_else(|| SessionHash::from_key(&id.0));
@@ -467,6 +477,8 @@ impl Writer {
                 name.eq_ignore_ascii_case(b"content-type")
                     && RpcFormat::from_content_type(value).is_some()
             }),
+            body_received_at: 0,
+            longest_pause: MIN_PAUSE.as_nanos() as u64,
             has_request_ended: false,
             has_response_ended: false,
         })
@@ -561,6 +573,22 @@ impl Writer {
         mut fields: impl Iterator<Item = (&'a [u8], &'a [u8])>,
     ) -> Result<(), Stop> {
         fields.try_for_each(|(name, value)| self.write(kind, name, value))
+    }
+
+    /// Records the time since the previous part of a call's response, if no earlier pause was longer.
+    #[inline]
+    fn record_pause(&mut self) -> Result<(), Stop> {
+        if self.direction == Direction::Inbound {
+            return Ok(());
+        }
+        let now = read_monotonic_clock().0;
+        let previous_time = std::mem::replace(&mut self.body_received_at, now);
+        let pause = now.saturating_sub(previous_time.max(self.summary.responded_at));
+        if pause <= self.longest_pause {
+            return Ok(());
+        }
+        self.longest_pause = pause;
+        self.write(FrameKind::ResponseHeader, PAUSE_FIELD.as_bytes(), &pause.to_le_bytes())
     }
 
     fn write_body(&mut self, kind: FrameKind, bytes: &[u8]) -> Result<(), Stop> {

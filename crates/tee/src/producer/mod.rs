@@ -14,4 +14,5 @@ mod tee;
 pub use baggage::must_keep_baggage;
 pub use control::get_kill_switch_path;
 pub use copy::{CopyOutcome, ExchangeCopy};
+pub use session::find_previous_session;
 pub use tee::{Direction, RequestHead, Tee, TeeOptions};

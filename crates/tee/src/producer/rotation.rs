@@ -1,7 +1,7 @@
 //! Continues a session whose cookie a response replaces, as a login does.
 //!
 //! Only the tee that saw the response knows the new cookie, so the agent enables this only on a
-//! cluster's sole gateway. See `journal/cookie-rotation.md`.
+//! cluster's sole gateway. Otherwise the worker joins the sessions. See `journal/cookie-rotation.md`.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;

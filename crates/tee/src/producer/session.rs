@@ -1,9 +1,11 @@
 //! Finds the session key in headers.
 
+use std::cmp::Reverse;
+
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use jiter::{Jiter, Peek};
-use shadowtee_capture::SessionHash;
+use shadowtee_capture::{RawCapture, RawOrigin, SessionHash};
 use shadowtee_config::SessionKey;
 
 /// A token with a larger payload is treated as having no session key.
@@ -12,7 +14,7 @@ const TYPICAL_JWT_PAYLOAD_BYTES: usize = 1024;
 
 /// Returns the session that the request header `name: value` identifies.
 #[inline]
-pub(super) fn find_in_request(key: &SessionKey, name: &[u8], value: &[u8]) -> Option<SessionHash> {
+fn find_in_request(key: &SessionKey, name: &[u8], value: &[u8]) -> Option<SessionHash> {
     match key {
         SessionKey::Header(expected) if name.eq_ignore_ascii_case(expected.as_bytes()) => {
             hash_key(value.trim_ascii())
@@ -29,7 +31,7 @@ pub(super) fn find_in_request(key: &SessionKey, name: &[u8], value: &[u8]) -> Op
 
 /// Returns the session that the response header `name: value` creates.
 #[inline]
-pub(super) fn find_in_response(key: &SessionKey, name: &[u8], value: &[u8]) -> Option<SessionHash> {
+fn find_in_response(key: &SessionKey, name: &[u8], value: &[u8]) -> Option<SessionHash> {
     let SessionKey::Cookie(cookie_name) = key else { return None };
     if !name.eq_ignore_ascii_case(b"set-cookie") {
         return None;
@@ -37,6 +39,65 @@ pub(super) fn find_in_response(key: &SessionKey, name: &[u8], value: &[u8]) -> O
     let mut parts = value.split(|&byte| byte == b';');
     let session = hash_cookie(parts.next()?, cookie_name)?;
     (!parts.any(is_deletion_attribute)).then_some(session)
+}
+
+/// Returns the session of a request with `headers`, from the first of `keys` that it has, and the number
+/// of leading `keys` whose cookies its response can set. That is 0 if a header or a claim identifies it.
+#[inline]
+pub(super) fn find_request_session<'a>(
+    keys: &[SessionKey],
+    headers: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+) -> (Option<SessionHash>, usize) {
+    let (mut found, mut key_count) = (None, keys.len());
+    for (name, value) in headers {
+        if let Some((index, session)) =
+            find_first(&keys[..key_count], |key| find_in_request(key, name, value))
+        {
+            (found, key_count) = (Some(session), index);
+        }
+        if key_count == 0 {
+            break;
+        }
+    }
+    match found {
+        Some(_) if keys[key_count].is_cookie() => (found, key_count + 1),
+        None if keys.iter().any(SessionKey::is_cookie) => (None, keys.len()),
+        _ => (found, 0),
+    }
+}
+
+/// Returns the index of the first of `keys` for which `find_session` has a result, and that result.
+#[inline]
+fn find_first(
+    keys: &[SessionKey],
+    find_session: impl Fn(&SessionKey) -> Option<SessionHash>,
+) -> Option<(usize, SessionHash)> {
+    keys.iter().enumerate().find_map(|(index, key)| Some((index, find_session(key)?)))
+}
+
+/// Returns the session that a response with `headers` creates: the last value of the first of `keys` that it sets.
+pub(super) fn find_response_session<'a>(
+    keys: &[SessionKey],
+    headers: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+) -> Option<SessionHash> {
+    let sessions = headers
+        .filter_map(|(name, value)| find_first(keys, |key| find_in_response(key, name, value)));
+    sessions.max_by_key(|&(index, _)| Reverse(index)).map(|(_, session)| session)
+}
+
+/// Returns the session of the request's cookie, if the response replaced that and so began the
+/// session of `capture`.
+pub fn find_previous_session(keys: &[SessionKey], capture: &RawCapture) -> Option<SessionHash> {
+    let has_cookie = keys.iter().any(SessionKey::is_cookie);
+    let (true, RawOrigin::Inbound { session, .. }) = (has_cookie, capture.origin) else {
+        return None;
+    };
+    let (request, response) = (&capture.exchange.request, capture.exchange.outcome.response()?);
+    let [request_headers, response_headers] = [&request.headers, &response.headers]
+        .map(|headers| headers.iter().map(|(name, value)| (name.as_bytes(), value)));
+    let (old_session, key_count) = find_request_session(keys, request_headers);
+    let new_session = find_response_session(&keys[..key_count], response_headers)?;
+    old_session.filter(|&old_session| new_session == session && old_session != session)
 }
 
 fn is_deletion_attribute(attribute: &[u8]) -> bool {

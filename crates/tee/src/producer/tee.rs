@@ -254,7 +254,7 @@ mod tests {
         let mut listener = TeeListener::bind(&socket).unwrap();
         let tee = Tee::start(TeeOptions { ring_bytes: 1 << 20, ..TeeOptions::new("test", socket) });
         let reader = shadowtee_testing::wait_until("a tee", || listener.accept().unwrap());
-        let session_key = Some(SessionKey::Header("x-customer".into()));
+        let session_key = vec![SessionKey::Header("x-customer".into())];
         reader.set_lease_limit(u64::MAX);
         reader.set_config(&CaptureConfig { session_key, ..CaptureConfig::default() });
         let tee = tee.unwrap();

@@ -59,7 +59,7 @@ pub fn drain_captures(reader: &mut TeeReader) -> Vec<RawCapture> {
 /// Sessions are identified by the header `x-customer`.
 pub fn build_config() -> CaptureConfig {
     CaptureConfig {
-        session_key: Some(SessionKey::Header("x-customer".into())),
+        session_key: vec![SessionKey::Header("x-customer".into())],
         ..Default::default()
     }
 }

@@ -3,18 +3,21 @@
 use std::time::Duration;
 
 use maud::{Markup, html};
-use shadowtee_verdict::{LatencyHistogram, RouteSummary};
+use shadowtee_verdict::{LatencyHistogram, RouteCost, RouteSummary};
 
 const LEFT: f64 = 30.0;
 const TOP: f64 = 6.0;
 const WIDTH: f64 = 290.0;
 const HEIGHT: f64 = 90.0;
 
-pub fn render_latency(route: &str, summary: &RouteSummary) -> Markup {
+/// Leaves out the cold latencies of `cost`, unless a side has no others.
+pub fn render_latency(route: &str, summary: &RouteSummary, cost: Option<&RouteCost>) -> Markup {
+    let [cold_candidate, cold_control] =
+        cost.map(|it| it.cold_latencies.clone()).unwrap_or_default();
     let sides = [
         ("production", &summary.production.latency),
-        ("control", &summary.control.latency),
-        ("candidate", &summary.candidate.latency),
+        ("control", &summary.control.get_warm_latencies(&cold_control)),
+        ("candidate", &summary.candidate.get_warm_latencies(&cold_candidate)),
     ];
     let exponents = || {
         sides

@@ -9,8 +9,8 @@ use maud::{Markup, html};
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::RunId;
 use shadowtee_report::{
-    Group, describe_group, format_accept_rule, format_count, format_status_change, render_evidence,
-    render_values,
+    Group, describe_group, explain_group, format_accept_rule, format_quantity, render_evidence,
+    render_masking_note, render_values,
 };
 use shadowtee_verdict::{Channel, DifferenceKind};
 
@@ -85,11 +85,16 @@ pub async fn show_difference(
 
     let mut content = html! {
         p.muted {
-            a href={ "/runs/" (id) } { "Run " (id) } " · " (group.location.route) " · "
-            (format_count(group.count)) " requests, " (group.first_time) " to " (group.last_time)
+            a href={ "/runs/" (id) } { "Run " (id) } " · " (group.first_time) " to " (group.last_time)
             " · " a href=(build_search_url(id, group)) { "List all" }
         }
-        @if let Some(suspect) = group.suspect { p { "This is not blamed on the candidate. " (suspect.description()) } }
+        @match group.suspect {
+            Some(suspect) => p { (group.location.route) ", " (format_quantity(group.count, "request")) ". This is not blamed on the candidate. " (suspect.description()) },
+            None => p { (explain_group(&report, group)) },
+        }
+        @if let Some(accepted) = report.accepted_differences.iter().find(|it| std::ptr::eq(&it.group, group)) {
+            p { "Accepted by " (accepted.approval.approver.as_deref().unwrap_or("a rule")) ": " q { (accepted.approval.reason) } }
+        }
         @if is_regression && access == Access::Admin { (render_acceptance_form(id, group)) }
         h2 { "Examples" }
         @for (index, example) in group.examples.iter().enumerate() {
@@ -109,24 +114,24 @@ pub async fn show_difference(
         let session = session.await.unwrap_or_else(|error| html! { p.problem { (error) } });
         content = html! {
             (content)
-            @if example.evidence.is_some() { h2 { "Request" } (render_evidence(&group.location, example)) }
+            @if example.evidence.is_some() { h2 { "Request" } (render_masking_note()) (render_evidence(&report, &group.location, example)) }
             h2 { "Session" }
             (session)
         };
     }
-    Ok(Page::new(describe_group(group) + &format_status_change(&group.status_change), content))
+    Ok(Page::new(describe_group(group), content))
 }
 
 fn render_acceptance_form(run: RunId, group: &Group) -> Markup {
     html! {
-        form method="post" action={ "/runs/" (run) "/accept" } {
+        form.actions method="post" action={ "/runs/" (run) "/accept" } {
             (DifferenceName::new(&group.location, group.kind, &group.status_change).render_input())
-            input name="reason" aria-label="Reason" placeholder="Why this difference is intended" size="50" required;
+            input name="reason" aria-label="Reason" placeholder="Why this difference is intended" size="50" required pattern=".*\\S.*" title="Why this difference is intended";
             input name="approver" aria-label="Your name" placeholder="Your name" autocomplete="name";
             button { "Accept" }
         }
         details.muted {
-            summary { "This accepts only this field and kind" (format_status_change(&group.status_change)) ", in this run. For every run, add a rule." }
+            summary { "This accepts only this difference, in this run. For every run, add a rule." }
             pre { (format_accept_rule(group)) }
         }
     }

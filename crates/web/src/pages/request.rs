@@ -9,7 +9,8 @@ use maud::{Markup, html};
 use serde::Deserialize;
 use shadowtee_capture::{CaptureId, Headers, Record, RunId, Timestamp};
 use shadowtee_log::{LogClient, LogError, TimeRange};
-use shadowtee_report::{get_advice, render_differences};
+use shadowtee_masking::Direction;
+use shadowtee_report::{MaskedValues, get_advice, render_differences, render_masking_note};
 use shadowtee_verdict::VerdictKind;
 
 use super::session::{describe_outcome, render_session, render_verdict};
@@ -50,7 +51,7 @@ pub async fn show_request(
     Path(id): Path<RunId>,
     Query(Selection { time, capture }): Query<Selection>,
 ) -> Result<Page, PageError> {
-    let (log, (results, _)) = (&backend.log, backend.load_report(id).await?);
+    let (log, (results, report)) = (&backend.log, backend.load_report(id).await?);
     let through = results.run.end.unwrap_or(Timestamp::MAX).min(results.created_at);
     let is_in_run = TimeRange { after: results.run.start, through }.contains(time);
     let record = if is_in_run { find_record(log, time, capture).await? } else { None };
@@ -62,6 +63,7 @@ pub async fn show_request(
     let capture = log.create_decoder().and_then(|mut decoder| decoder.decode(&record));
     let exchange = capture.map_err(LogError::from)?.exchange;
     let (request, outcome) = (&exchange.request, &exchange.outcome);
+    let masked_values = MaskedValues::from_exchange(&report.policy, Direction::Inbound, &exchange);
     let title = format!("{} {}", request.method, request.target);
     let content = html! {
         p.muted { a href={ "/runs/" (id) } { "Run " (id) } " · " (time) " · capture " (record.header.id) }
@@ -73,10 +75,11 @@ pub async fn show_request(
             p { "The request has no verdict. It is pending, or was dropped." }
         }
         h2 { "Request" }
-        (render_message(&title, &request.headers, &request.body))
+        (render_masking_note())
+        (render_message(&title, &request.headers, &request.body, &masked_values))
         h2 { "Production's response" }
         @match outcome.response() {
-            Some(response) => (render_message(&describe_outcome(outcome), &response.headers, &response.body)),
+            Some(response) => (render_message(&describe_outcome(outcome), &response.headers, &response.body, &masked_values)),
             None => p { (describe_outcome(outcome)) },
         }
         h2 { "Session" }
@@ -85,15 +88,20 @@ pub async fn show_request(
     Ok(Page::new(title, content))
 }
 
-fn render_message(start_line: &str, headers: &Headers, body: &[u8]) -> Markup {
+fn render_message(
+    start_line: &str,
+    headers: &Headers,
+    body: &[u8],
+    masked_values: &MaskedValues,
+) -> Markup {
     html! {
         pre {
-            (start_line) "\n"
+            (masked_values.render_text(start_line)) "\n"
             @for (name, value) in headers.iter() {
-                (name) ": " @if name == "authorization" { "(not shown)" } @else { (String::from_utf8_lossy(value)) } "\n"
+                (name) ": " @if name == "authorization" { "(not shown)" } @else { (masked_values.render_text(&String::from_utf8_lossy(value))) } "\n"
             }
-            (String::from_utf8_lossy(&body[..body.len().min(MAX_BODY_BYTES)]))
-            @if body.len() > MAX_BODY_BYTES { "… (" (body.len()) " bytes)" }
+            (masked_values.render_excerpt(&String::from_utf8_lossy(body), MAX_BODY_BYTES))
+            @if body.len() > MAX_BODY_BYTES { " (" (body.len()) " bytes)" }
         }
     }
 }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use axum::extract::State;
 use futures::future::join_all;
 use maud::{Markup, html};
-use shadowtee_capture::RunId;
 use shadowtee_cluster::Run;
+use shadowtee_report::describe_progress;
 
 use super::nodes::render_problems;
+use super::progress::render_progress_bar;
 use crate::Backend;
 use crate::error::PageError;
 use crate::layout::{Page, render_table};
@@ -22,13 +23,19 @@ pub async fn show_runs(State(backend): State<Arc<Backend>>) -> Result<Page, Page
     runs.reverse();
     let has_log = status.shards.iter().all(Option::is_some);
     let gated_runs = runs.iter().take(if has_log { MAX_GATED_RUN_COUNT } else { 0 });
-    let gates = join_all(gated_runs.map(|run| render_gate_result(&backend, run.id))).await;
+    let gates = join_all(gated_runs.map(|run| render_gate_result(&backend, run))).await;
     let rows = runs.iter().enumerate().map(|(index, run)| {
         let is_failing = status.failures.iter().any(|failure| failure.assignment.run == run.id);
         html! {
             td { a href={ "/runs/" (run.id) } { "Run " (run.id) } }
-            @if is_failing && run.is_running() { td.problem { "failing" } } @else { td { (run.state) } }
-            td { @if let Some(gate) = gates.get(index) { (gate) } }
+            @if is_failing && run.is_running() { td.problem { "failing" } } @else { td { (run.describe_state()) } }
+            td.text {
+                @if let Some(gate) = gates.get(index) { (gate) }
+                @if let Some(progress) = status.runs.iter().find(|progress| progress.run == run.id) {
+                    (render_progress_bar(progress))
+                    div.muted { (describe_progress(progress)) }
+                }
+            }
             td { (run.spec.candidate.name) }
             td { (run.spec.control.as_ref().map_or("none", |control| &control.name)) }
             td { (run.start) }
@@ -37,18 +44,28 @@ pub async fn show_runs(State(backend): State<Arc<Backend>>) -> Result<Page, Page
     });
     let headers = ["run", "state", "gate", "candidate", "control", "from", "to"];
     let table = render_table(&headers, rows, "There is no run yet. Use shadowtee run start.");
-    let page = Page::new("Runs", html! { (render_problems(&status.problems)) (table) });
+    let page =
+        Page::new("Runs", html! { (render_problems(&status.problems)) div.runs { (table) } });
     Ok(page.with_refresh(!status.problems.is_empty() || runs.iter().any(Run::is_running)))
 }
 
-async fn render_gate_result(backend: &Backend, id: RunId) -> Markup {
-    match backend.load_report(id).await.map(|(_, report)| report.gate) {
-        Ok(gate) if gate.passed => html! { span.verdict.match { "passed" } },
-        Ok(gate) => {
-            html! { span.verdict.mismatch title=(gate.reasons.join("\n")) { "failed" } " (" (gate.reasons.len()) ")" }
-        }
-        Err(error) => html! { span.muted title=(error.message) { "unknown" } },
+async fn render_gate_result(backend: &Backend, run: &Run) -> Markup {
+    load_gate_result(backend, run)
+        .await
+        .unwrap_or_else(|error| html! { span.muted title=(error.message) { "unknown" } })
+}
+
+async fn load_gate_result(backend: &Backend, run: &Run) -> Result<Markup, PageError> {
+    let compare = backend.load_compare_config().await?;
+    if let Some(result) = backend.gate_cache.find_result(run, &compare) {
+        return Ok(result);
     }
+    let (results, report) = backend.build_report(run.id, compare.clone()).await?;
+    let (gate, text) = (&report.gate, report.describe_result().to_lowercase());
+    let result =
+        html! { span.verdict.(gate.status.get_class()) title=[gate.reasons.first()] { (text) } };
+    backend.gate_cache.store_result(results.run, compare, result.clone());
+    Ok(result)
 }
 
 pub async fn show_audit_log(State(backend): State<Arc<Backend>>) -> Result<Page, PageError> {
@@ -56,7 +73,7 @@ pub async fn show_audit_log(State(backend): State<Arc<Backend>>) -> Result<Page,
     let rows = entries
         .iter()
         .rev()
-        .map(|entry| html! { td { (entry.time) } td { (entry.actor) } td { (entry.action) } });
+        .map(|entry| html! { td { (entry.time) } td { (entry.actor) } td.text { (entry.action) } });
     Ok(Page::new(
         "Audit log",
         render_table(&["time", "from", "change"], rows, "Nothing has been changed."),

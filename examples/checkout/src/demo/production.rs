@@ -111,7 +111,7 @@ impl Production {
         // The data is thrown away at the end, so it is not worth an fsync.
         command.args([&format!("--port={port}"), "--listen_addresses=127.0.0.1", "--fsync=off"]);
         command.args(["--unix_socket_directories=", "--dynamic_shared_memory_type=mmap"]);
-        // The follower needs these. Without its change log, every suspect gets a session replay.
+        // The follower needs these. Without its change log, requests run on the snapshot's rows.
         command.args(["--wal_level=logical", "--max_slot_wal_keep_size=4GB"]);
         let server = Server::spawn(&mut command, self.directory.join("postgres.log"))?;
         let pool = self.database.create_pool()?;

@@ -5,6 +5,7 @@ use axum::response::{IntoResponse, Response};
 use http::StatusCode;
 use serde_json::json;
 
+/// A failure that a handler returns as a JSON response.
 pub enum ApiError {
     /// The client's mistake, with a machine-readable code.
     Client(StatusCode, &'static str),
@@ -12,6 +13,7 @@ pub enum ApiError {
     Internal(anyhow::Error),
 }
 
+/// Status 404.
 pub const NOT_FOUND: ApiError = ApiError::Client(StatusCode::NOT_FOUND, "not_found");
 
 impl From<anyhow::Error> for ApiError {

@@ -15,7 +15,8 @@ use deadpool_postgres::Pool;
 use http::StatusCode;
 use http::request::Parts;
 
-use self::error::ApiError;
+pub use self::error::{ApiError, NOT_FOUND};
+pub use self::outbound::TraceContext;
 use self::outbound::{ProviderOptions, Providers};
 use crate::database::DatabaseOptions;
 use crate::regression::{OrderSize, Regression, Version};
@@ -48,7 +49,7 @@ impl Service {
 }
 
 /// The customer that the edge authenticated.
-struct CustomerId(i64);
+pub struct CustomerId(pub i64);
 
 impl<S: Sync> FromRequestParts<S> for CustomerId {
     type Rejection = ApiError;

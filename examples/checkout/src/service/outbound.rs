@@ -32,6 +32,7 @@ pub struct TraceContext {
 }
 
 impl TraceContext {
+    /// Reads the context from an inbound request's `headers`.
     pub fn extract(headers: &HeaderMap) -> Self {
         let trace_id =
             headers.get("traceparent").and_then(|value| value.to_str().ok()?.split('-').nth(1));
@@ -42,7 +43,8 @@ impl TraceContext {
         }
     }
 
-    fn build_post(&self, url: &str, content_type: &str) -> Builder {
+    /// Begins a `POST` to `url` that carries this context.
+    pub fn build_post(&self, url: &str, content_type: &str) -> Builder {
         let traceparent = format!("00-{}-{:016x}-01", self.trace_id, rand::random::<u64>());
         let builder = Request::post(url)
             .header(CONTENT_TYPE, content_type)

@@ -1,16 +1,22 @@
 //! The masked transactions that production committed after each generation.
 //!
-//! A segment is the file `changes/TIMESTAMP`, where `TIMESTAMP` is its generation's. It holds the
-//! transactions that the generation lacks, and its last record can name the next segment. A record
-//! is its payload's length, the payload's XXH3-64, and the payload: a format version and postcard.
+//! A [`Segment`] is a file in `changes`. It holds the transactions of one database that a generation
+//! lacks, and its last record can name the next generation's segment. After a failover, a segment with a
+//! higher index continues it. A record is its payload's length, the payload's XXH3-64, and the payload: a
+//! format version and postcard.
 //!
-//! A segment can grow only while its writer holds a lock on it, or while the file
-//! `changes/TIMESTAMP.paused` says that a stopped follower will continue it. So whatever ends the
-//! writer, a crash included, ends the log.
+//! A segment on this machine can grow only while its writer holds a lock on it, or while the file
+//! `SEGMENT.paused` says that a stopped follower will continue it. The log ends once the
+//! [`ChangeLogUploader`] has sealed the durable copy of a segment that has no successor.
 
+mod merge;
+mod projection;
 mod reader;
+mod segment;
+mod tail;
 #[cfg(test)]
 mod tests;
+mod upload;
 mod writer;
 
 use std::fs;
@@ -23,8 +29,12 @@ use shadowtee_capture::{ColumnValue, RowChange, RowOperation, TableSchema, Times
 use shadowtee_overlay::PathContext;
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::reader::ChangeLogReader;
+pub use self::merge::ChangeLogReader;
 pub(super) use self::reader::add_read_method;
+pub use self::segment::Segment;
+pub use self::tail::{ChangeLogTail, Checkpoint};
+pub use self::upload::ChangeLogUploader;
+pub(super) use self::upload::UploadProgress;
 pub use self::writer::ChangeLogWriter;
 use super::{SnapshotStore, get_name, list_directory};
 use crate::TriggerName;
@@ -32,7 +42,9 @@ use crate::error::{DatabaseError, Result};
 
 pub(super) const CHANGES_DIRECTORY: &str = "changes";
 const PAUSED_EXTENSION: &str = "paused";
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
+/// Version 2 has the records up to [`Record::NextSegment`].
+const MIN_FORMAT_VERSION: u8 = 2;
 /// Version 1 has statements for only some tables, which cannot bring an overlay up to date.
 const STATEMENT_FORMAT_VERSION: u8 = 1;
 const HEADER_BYTES: usize = 12;
@@ -42,6 +54,9 @@ const HEADER_BYTES: usize = 12;
 pub struct ChangeLogDescription {
     /// The unquoted schema and name of each logged table. For a partitioned one, the root's.
     pub tables: Vec<(String, String)>,
+    /// The columns of each of `tables`. Manifests before version 4 lack them.
+    #[serde(default)]
+    pub columns: Vec<Vec<String>>,
     /// Production's triggers, whose effects the log includes.
     pub triggers: Vec<TriggerName>,
 }
@@ -94,6 +109,16 @@ enum Record {
     },
     CompleteThrough(Timestamp),
     NextSegment(Timestamp),
+    /// Starts a segment with the epoch of its writer.
+    Epoch(u64),
+    /// The records that follow continue the log after this many `Transaction` records of the generation.
+    Continuation {
+        transaction_count: u64,
+    },
+    Context(Bytes),
+    Checkpoint(Bytes),
+    /// SQL that has changed the follower's schema. An empty one precedes transactions that production lacks.
+    Migration(String),
 }
 
 /// `Values` is a list of [`ColumnValue`]s.
@@ -129,30 +154,39 @@ fn take_payload(buffer: &mut BytesMut) -> Result<Option<Bytes>, String> {
     Ok(Some(buffer.split_to(length).freeze()))
 }
 
-fn get_segment_path(segment: Timestamp) -> PathBuf {
-    Path::new(CHANGES_DIRECTORY).join(segment.0.to_string())
-}
-
-fn to_error(segment: Timestamp, reason: impl std::fmt::Display) -> DatabaseError {
-    DatabaseError::ChangeLog { path: get_segment_path(segment), reason: reason.to_string() }
+fn to_error(segment: &Segment, reason: impl std::fmt::Display) -> DatabaseError {
+    DatabaseError::ChangeLog { path: segment.get_path(), reason: reason.to_string() }
 }
 
 impl SnapshotStore {
     /// Deletes the segments that precede the generation at `oldest_timestamp`.
     pub fn remove_changes_before(&self, oldest_timestamp: Timestamp) -> Result<()> {
+        self.remove_segments(|segment| segment.timestamp < oldest_timestamp)
+    }
+
+    /// Returns the first segment of this store's database for the generation at `timestamp`.
+    pub fn get_first_segment(&self, timestamp: Timestamp) -> Segment {
+        Segment { timestamp, index: 0, database: self.database.clone() }
+    }
+
+    pub(super) fn remove_segments(&self, is_removed: impl Fn(&Segment) -> bool) -> Result<()> {
         self.remove_change_files(|name| {
-            name.parse().is_ok_and(|time| Timestamp(time) < oldest_timestamp)
+            let stem = name.split_once('.').map_or(name, |parts| parts.0);
+            Segment::parse(stem).is_some_and(|segment| is_removed(&segment))
         })
     }
 
-    /// Deletes the segment of the generation at `timestamp`.
-    pub(super) fn remove_segment(&self, timestamp: Timestamp) -> Result<()> {
-        self.remove_change_files(|name| name.split('.').next() == Some(&timestamp.0.to_string()))
+    /// Whether a follower may continue `segment`.
+    pub fn is_segment_paused(&self, segment: &Segment) -> bool {
+        self.directory.join(segment.get_path()).with_extension(PAUSED_EXTENSION).exists()
     }
 
-    /// Ends every segment that a stopped follower was to continue.
+    /// Ends every segment of this store's database that a stopped follower was to continue.
     pub fn end_paused_changes(&self) -> Result<()> {
-        self.remove_change_files(|name| name.ends_with(PAUSED_EXTENSION))
+        self.remove_change_files(|name| {
+            let stem = name.strip_suffix(PAUSED_EXTENSION).and_then(|it| it.strip_suffix('.'));
+            stem.and_then(Segment::parse).is_some_and(|it| it.database == self.database)
+        })
     }
 
     fn remove_change_files(&self, is_removed: impl Fn(&str) -> bool) -> Result<()> {

@@ -28,7 +28,7 @@ fn create_transaction(time: u64, byte_count: usize) -> LoggedTransaction {
 }
 
 fn open_store(directory: &Path) -> SnapshotStore {
-    SnapshotStore { directory: directory.into(), credentials_directory: None }
+    SnapshotStore { directory: directory.into(), ..SnapshotStore::new(&Default::default()) }
 }
 
 fn build_generation(store: &SnapshotStore, time: u64) -> Generation {
@@ -150,7 +150,8 @@ fn a_removed_generation_keeps_its_segment_only_while_an_earlier_one_remains() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_store(directory.path());
     let generations = [10, 20].map(|time| build_generation(&store, time));
-    let get_path = |it: &Generation| directory.path().join(get_segment_path(it.timestamp));
+    let get_path =
+        |it: &Generation| directory.path().join(store.get_first_segment(it.timestamp).get_path());
     fs::create_dir(directory.path().join(CHANGES_DIRECTORY)).unwrap();
     for generation in &generations {
         fs::create_dir(&generation.directory).unwrap();
@@ -184,7 +185,8 @@ fn a_snapshot_that_the_catalog_lacks_expires_before_its_successor() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_store(directory.path());
     let generations = [10, 20, 30, 40, 50].map(|time| build_generation(&store, time));
-    let get_path = |it: &Generation| directory.path().join(get_segment_path(it.timestamp));
+    let get_path =
+        |it: &Generation| directory.path().join(store.get_first_segment(it.timestamp).get_path());
     fs::create_dir(directory.path().join(CHANGES_DIRECTORY)).unwrap();
     for generation in &generations {
         fs::create_dir_all(generation.directory.join("data")).unwrap();
@@ -198,4 +200,36 @@ fn a_snapshot_that_the_catalog_lacks_expires_before_its_successor() {
     let generations = generations.each_ref();
     assert_eq!(generations.map(|it| it.directory.exists()), [false, true, false, true, true]);
     assert_eq!(generations.map(|it| get_path(it).exists()), [false, true, true, true, true]);
+}
+
+#[tokio::test]
+async fn merges_databases_by_time_as_far_as_each_is_complete() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let names = [None, Some("billing".to_owned())];
+    let [mut first, mut second] = names.each_ref().map(|name| {
+        store.for_database(name.as_deref()).open_change_log_writer(Timestamp(10)).unwrap()
+    });
+    let open_reader = || store.open_merged_reader(&build_generation(&store, 10), &names).unwrap();
+    let mut reader = open_reader();
+    append_transactions(&mut first, &[11, 14, 17], 1);
+    assert_eq!(read_to_end(&mut reader).await, (vec![], 0, false));
+    append_transactions(&mut second, &[12, 14], 1);
+    assert_eq!(read_to_end(&mut reader).await, (vec![11, 12, 14, 14], 14, false));
+    append_transactions(&mut second, &[15, 19], 1);
+    drop(first);
+    assert_eq!(read_to_end(&mut reader).await, (vec![15, 17], 17, true));
+
+    let batch = open_reader().read_batch().await.unwrap();
+    let schemas = batch.transactions.iter().map(|it| it.changes[0].row.table.schema.as_str());
+    let [own, named] = ["public", "billing:public"];
+    assert_eq!(Vec::from_iter(schemas), [own, named, own, named, named, own]);
+}
+
+#[test]
+fn a_segment_has_one_name() {
+    for name in ["10", "10_2", "10-1_2", "10_2-billing"] {
+        assert_eq!(Segment::parse(name).unwrap().to_string(), name);
+    }
+    assert_eq!(Segment::parse("10-billing.paused"), None);
 }

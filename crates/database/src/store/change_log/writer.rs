@@ -3,13 +3,14 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, Write};
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use super::*;
 
 /// Appends to one segment. Dropping it ends the log, and it must be dropped after an error.
 pub struct ChangeLogWriter {
-    segment: Timestamp,
+    segment: Segment,
     path: PathBuf,
     file: File,
     /// The records that are not in `file` yet.
@@ -21,22 +22,39 @@ pub struct ChangeLogWriter {
 }
 
 impl SnapshotStore {
-    /// Opens the segment of the generation at `segment` for appending, after creating it if needed.
-    pub fn open_change_log_writer(&self, segment: Timestamp) -> Result<ChangeLogWriter> {
-        let path = self.directory.join(get_segment_path(segment));
+    /// Opens the first segment of the generation at `timestamp` for appending, after creating it if needed.
+    pub fn open_change_log_writer(&self, timestamp: Timestamp) -> Result<ChangeLogWriter> {
+        self.open_segment_writer(self.get_first_segment(timestamp), self.epoch)
+    }
+
+    /// Opens `segment` for appending. If it does not exist, it is created for the writer of `epoch`.
+    pub fn open_segment_writer(&self, segment: Segment, epoch: u64) -> Result<ChangeLogWriter> {
+        let path = self.directory.join(segment.get_path());
         let open = || {
             fs::create_dir_all(self.directory.join(CHANGES_DIRECTORY))?;
             let file = File::options().create(true).append(true).open(&path)?;
-            file.lock().map(|()| file)
+            file.lock()?;
+            io::Result::Ok((file.metadata()?.len(), file))
         };
-        let file = open().describe_path("open", &path)?;
+        let (length, file) = open().describe_path("open", &path)?;
         self.end_paused_changes()?;
         let (buffer, table_indexes, staged_parts) = Default::default();
-        Ok(ChangeLogWriter { segment, path, file, buffer, table_indexes, staged_parts })
+        let mut writer =
+            ChangeLogWriter { segment, path, file, buffer, table_indexes, staged_parts };
+        if length == 0 {
+            writer.append_record(&Record::Epoch(epoch))?;
+            writer.write_buffer()?;
+        }
+        Ok(writer)
     }
 }
 
 impl ChangeLogWriter {
+    /// The segment that it appends to.
+    pub fn segment(&self) -> &Segment {
+        &self.segment
+    }
+
     /// Keeps `changes` on disk, as the next part of the next transaction that is appended.
     pub fn stage_changes(&mut self, changes: &[LoggedChange]) -> Result<()> {
         let encoded = self.encode_changes(changes)?;
@@ -50,7 +68,7 @@ impl ChangeLogWriter {
             lengths.push(encoded.len());
             file.write_all(&encoded)
         };
-        stage().map_err(|error| to_error(self.segment, error))
+        stage().map_err(|error| to_error(&self.segment, error))
     }
 
     /// Forgets the staged parts, because their transaction will be received again.
@@ -61,12 +79,12 @@ impl ChangeLogWriter {
     /// Appends the staged parts and `transaction`, unless that has no change.
     pub fn append_transaction(&mut self, transaction: &LoggedTransaction) -> Result<()> {
         let (segment, &LoggedTransaction { timestamp, time_error, .. }) =
-            (self.segment, transaction);
+            (self.segment.clone(), transaction);
         if let Some((mut file, lengths)) = self.staged_parts.take() {
-            file.rewind().map_err(|error| to_error(segment, error))?;
+            file.rewind().map_err(|error| to_error(&segment, error))?;
             for length in lengths {
                 let mut part = vec![0; length];
-                file.read_exact(&mut part).map_err(|error| to_error(segment, error))?;
+                file.read_exact(&mut part).map_err(|error| to_error(&segment, error))?;
                 let changes = part.into();
                 self.append_record(&Record::Transaction { timestamp, time_error, changes })?;
                 self.write_buffer()?;
@@ -79,6 +97,26 @@ impl ChangeLogWriter {
         self.append_record(&Record::Transaction { timestamp, time_error, changes })
     }
 
+    /// Sets the [`Checkpoint::context`] of the checkpoints that follow.
+    pub fn append_context(&mut self, context: Bytes) -> Result<()> {
+        self.append_record(&Record::Context(context))
+    }
+
+    /// Lets another writer continue the log here, with `progress`.
+    pub fn append_checkpoint(&mut self, progress: Bytes) -> Result<()> {
+        self.append_record(&Record::Checkpoint(progress))
+    }
+
+    /// Makes a standby execute `script` here. An empty one must precede transactions that another writer would
+    /// not log at the same point.
+    pub fn append_migration(&mut self, script: &str) -> Result<()> {
+        self.append_record(&Record::Migration(script.into()))
+    }
+
+    pub(super) fn append_continuation(&mut self, transaction_count: u64) -> Result<()> {
+        self.append_record(&Record::Continuation { transaction_count })
+    }
+
     /// Makes the appended transactions visible to readers. Each later one must have a timestamp
     /// above `complete_through`.
     pub fn publish(&mut self, complete_through: Timestamp) -> Result<()> {
@@ -88,18 +126,22 @@ impl ChangeLogWriter {
 
     /// Ends the segment, so that its readers continue in `next`.
     pub fn link_to(mut self, next: &Self) -> Result<()> {
-        self.append_record(&Record::NextSegment(next.segment))?;
+        self.append_record(&Record::NextSegment(next.segment.timestamp))?;
         self.write_buffer()?;
-        self.file.sync_all().map_err(|error| to_error(self.segment, error))
+        self.file.sync_all().map_err(|error| to_error(&self.segment, error))
     }
 
     /// Flushes the segment to disk, and keeps its readers waiting for another writer. Returns the
-    /// segment's timestamp.
-    pub fn pause(mut self) -> Result<Timestamp> {
+    /// segment.
+    pub fn pause(mut self) -> Result<Segment> {
         self.write_buffer()?;
         let marker_path = self.path.with_extension(PAUSED_EXTENSION);
-        let result: io::Result<_> = self.file.sync_all().and_then(|()| File::create(marker_path));
-        result.map(|_| self.segment).map_err(|error| to_error(self.segment, error))
+        let flush = || -> io::Result<()> {
+            self.file.sync_all()?;
+            File::create(marker_path)?;
+            File::open(self.path.with_file_name(""))?.sync_all()
+        };
+        flush().map(|()| self.segment.clone()).map_err(|error| to_error(&self.segment, error))
     }
 
     /// Also appends a record for each new table.
@@ -115,7 +157,7 @@ impl ChangeLogWriter {
             });
         }
         let encoded = postcard::to_stdvec(&stored_changes);
-        encoded.map(Bytes::from).map_err(|error| to_error(self.segment, error))
+        encoded.map(Bytes::from).map_err(|error| to_error(&self.segment, error))
     }
 
     fn define_table(&mut self, table: &Arc<TableSchema>) -> Result<usize> {
@@ -132,11 +174,14 @@ impl ChangeLogWriter {
     }
 
     fn append_record(&mut self, record: &Record) -> Result<()> {
-        record.encode(&mut self.buffer).map_err(|error| to_error(self.segment, error))
+        record.encode(&mut self.buffer).map_err(|error| to_error(&self.segment, error))
     }
 
     fn write_buffer(&mut self) -> Result<()> {
-        self.file.write_all(&self.buffer).map_err(|error| to_error(self.segment, error))?;
+        if self.file.metadata().is_ok_and(|metadata| metadata.nlink() == 0) {
+            return Err(to_error(&self.segment, "it has been deleted"));
+        }
+        self.file.write_all(&self.buffer).map_err(|error| to_error(&self.segment, error))?;
         self.buffer.clear();
         Ok(())
     }

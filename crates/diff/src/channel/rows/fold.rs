@@ -59,7 +59,7 @@ fn hash_key(table: &TableSchema, values: &[ColumnValue]) -> u64 {
 }
 
 /// Folds `changes` into one net change for each row, sorted by table and operation. Without
-/// `has_old_images`, the old values of a row are only those of its key.
+/// `has_old_images`, any old value outside a row's key may be missing.
 pub(super) fn fold_changes<'a>(
     changes: impl Iterator<Item = &'a RowChange>,
     has_old_images: bool,
@@ -87,10 +87,12 @@ pub(super) fn fold_changes<'a>(
         let is_predecessor = |&index: &usize| {
             rows[index].is_some_and(|earlier| {
                 // Under a deferrable constraint, two rows may have one key until the commit.
-                let is_other_row = has_old_images
-                    && !is_insert
+                let differs = |(new, old): (&ColumnValue, &ColumnValue)| {
+                    new != old && (has_old_images || (new.is_some() && old.is_some()))
+                };
+                let is_other_row = !is_insert
                     && earlier.new_values.len() == row.old_values.len()
-                    && earlier.new_values != row.old_values;
+                    && earlier.new_values.iter().zip(row.old_values).any(differs);
                 (earlier.operation == RowOperation::Delete) == is_insert && !is_other_row
             })
         };

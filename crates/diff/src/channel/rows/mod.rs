@@ -3,8 +3,8 @@
 //! A field is `table.column` for a value, and `table operation` for a whole row. Only the net
 //! effect on each row is compared, not the statements or transactions.
 
+mod difference;
 mod fold;
-mod patch;
 mod similarity;
 
 use std::borrow::Cow;
@@ -12,9 +12,9 @@ use std::borrow::Cow;
 use shadowtee_capture::{ColumnSchema, RowChange, RowOperation, TableSchema};
 use shadowtee_verdict::{Channel, DifferenceKind};
 
+pub use self::difference::RowDifference;
 pub use self::fold::format_table_name;
 use self::fold::{Row, fold_changes};
-pub use self::patch::{RowPatch, RowPatches};
 use self::similarity::hash_children;
 use crate::body::parse_json;
 use crate::pair::{MIN_DISTINCTIVE_LENGTH, Pair, Relation};
@@ -121,8 +121,6 @@ impl Pair<'_> {
     ) {
         for (reference, actual) in self.pair_rows(reference, actual).0 {
             self.compare_columns(&reference, &actual);
-            self.findings.has_added_value |=
-                list_added_values(&reference, &actual).any(|(.., is_default)| !is_default);
         }
     }
 

@@ -47,7 +47,7 @@ impl Random {
 #[derive(Clone, Copy, Debug)]
 pub struct Execution {
     pub role: Role,
-    /// Whether it belongs to a round, and not to production or the concurrent replay.
+    /// Whether it belongs to a round, and not to `Session::get_learned_executions`.
     pub is_alone: bool,
     /// The next value of a sequence. Rounds with equal inputs have equal ones on both sides.
     pub serial: u64,

@@ -1,5 +1,4 @@
-//! Drives the comparison of a session's requests as a worker does: each is screened, and if that
-//! shows no match, it is executed alone until its verdict is decided.
+//! Drives the comparison of a session's requests as a worker does: each is executed until its verdict is decided.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,44 +7,26 @@ use shadowtee_capture::*;
 use shadowtee_config::CompareConfig;
 use shadowtee_diff::*;
 use shadowtee_masking::{Direction, Key, Masker, Policy};
-use shadowtee_verdict::{Comparison, Disposition, InconclusiveReason, VerdictKind};
+use shadowtee_verdict::{Comparison, Disposition, VerdictKind};
 
 use super::*;
 
+const MAX_ROUND_COUNT: usize = 64;
 const RUN_TRAITS: RunTraits =
     RunTraits { has_database: true, has_message_sink: false, has_virtual_clock: true };
 
 pub type Service<'a> = &'a dyn Fn(Execution) -> Behavior;
-
-/// How a request is executed alone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Strategy {
-    /// The processes restart only on request. Each two rounds after the first have equal inputs.
-    Lane,
-    /// Every round has new processes. Each two rounds have equal inputs.
-    SessionReplay,
-}
 
 pub struct Session {
     pub comparator: Comparator,
     pub state: SessionState,
     pub masker: Option<Masker>,
     pub caveats: Vec<Caveat>,
-    pub has_control: bool,
-    pub strategy: Strategy,
-    /// Whether a request is executed alone even if its screening shows a match.
-    pub is_verified: bool,
     /// Whether the clock runs in seven of eight rounds, as on a busy machine.
     pub has_slow_rounds: bool,
+    /// The control's and the candidate's.
+    pub virtual_latencies: [Duration; 2],
     pub seed: u64,
-    /// The memory that the last request held during its call window.
-    pub screening_byte_count: usize,
-    /// Whether the screening of the last request showed a match.
-    pub is_screened_match: bool,
-    /// Whether that match relied on a value that only rounds can check.
-    pub needs_verification: bool,
-    /// The side that the last reexecuted request counts against in the sign test.
-    pub unreproduced_side: Option<shadowtee_verdict::Side>,
     pub counters: Counters,
 }
 
@@ -70,15 +51,9 @@ impl Session {
             state: SessionState::default(),
             masker: None,
             caveats: Vec::new(),
-            has_control: true,
-            strategy: Strategy::Lane,
-            is_verified: false,
             has_slow_rounds: false,
+            virtual_latencies: Default::default(),
             seed: 0,
-            screening_byte_count: 0,
-            unreproduced_side: None,
-            is_screened_match: false,
-            needs_verification: false,
             counters: Counters::default(),
         }
     }
@@ -95,11 +70,6 @@ impl Session {
         let traits = RunTraits { has_database: false, has_message_sink: true, ..RUN_TRAITS };
         let comparator = Comparator::new(&CompareConfig::default(), Arc::new(NoMasking), traits);
         Self { comparator, ..Self::new() }
-    }
-
-    /// Only a session replay can blame a candidate that has no control.
-    pub fn without_control(self) -> Self {
-        Self { has_control: false, strategy: Strategy::SessionReplay, ..self }
     }
 
     fn build_capture(&mut self, direction: Direction, mut exchange: Exchange) -> Capture {
@@ -147,8 +117,9 @@ impl Session {
         self.comparator.rewrite_request(&mut self.state, &capture)
     }
 
-    /// Returns the last request's executions in production and in the concurrent replay.
-    pub fn get_screened_executions(&self) -> [Execution; 3] {
+    /// Returns the last request's execution in production, and the two whose identifiers the session learns.
+    /// Their serials and times differ, as when the candidate has drawn more values.
+    pub fn get_learned_executions(&self) -> [Execution; 3] {
         let index = self.counters.request_count - 1;
         [Role::Production, Role::Control, Role::Candidate].map(|role| {
             let process = Random(self.seed).fork(role as u64);
@@ -190,104 +161,63 @@ impl Session {
             production: production.clone(),
             identifiers: SessionIdentifiers::default(),
             candidate: observe(Role::Candidate),
-            control: self.has_control.then(|| observe(Role::Control)),
+            control: observe(Role::Control),
             input_id,
             has_new_processes: repetition.needs_new_processes,
             is_clock_exact: !(self.has_slow_rounds && round_count % 8 != 1),
+            virtual_latencies: Some(self.virtual_latencies),
             has_full_wait: repetition.needs_full_wait,
-            follows_requests: false,
             has_running_clock: repetition.needs_running_clock,
         }
     }
 
+    /// Each two rounds after the first have equal inputs.
     fn repeat_rounds(
         &mut self,
         production: &Production,
         service: Service,
         identifiers: &SessionIdentifiers,
-        shown_fields: Vec<String>,
     ) -> Reexecution {
-        let is_lane = self.strategy == Strategy::Lane;
-        let max_round_count = 64;
-        let execute_round = |session: &mut Self, index: usize, mut repetition: Repetition| {
-            assert!(index < max_round_count, "no verdict after {max_round_count} rounds");
-            session.counters.input_id += u64::from(index == 0 || index % 2 == usize::from(is_lane));
-            repetition.needs_new_processes |= !is_lane;
+        let execute_round = |session: &mut Self, index: usize, repetition| {
+            assert!(index < MAX_ROUND_COUNT, "no verdict after {MAX_ROUND_COUNT} rounds");
+            session.counters.input_id += u64::from(index == 0 || index % 2 == 1);
             let round = session.execute_round(production, service, repetition);
             Round { identifiers: identifiers.clone(), ..round }
         };
-        let mut caveats = self.caveats.clone();
-        caveats.extend(is_lane.then_some(Caveat::Shared(InconclusiveReason::State)));
-        let limits = RoundLimits {
-            max_round_count,
-            measuring: Measuring::IfDue,
-            shown_fields,
-            were_sides_equal: self.is_screened_match,
-        };
-        let round = execute_round(self, 0, Repetition::default());
-        let mut reexecution = Reexecution::new(&self.comparator, round, caveats, limits);
+        let (round, caveats) =
+            (execute_round(self, 0, Repetition::default()), self.caveats.clone());
+        let has_no_response = [&production.capture.exchange.outcome, &round.control.outcome]
+            .iter()
+            .all(|outcome| outcome.response().is_none());
+        let mut rounds =
+            Reexecution::from_first_execution(&self.comparator, round, caveats, Measuring::IfDue);
+        if has_no_response {
+            rounds.withhold_verdict(shadowtee_verdict::InconclusiveReason::ProductionFailed);
+        }
         let mut round_count = 1;
-        // A pass of a session replay always has two rounds.
-        while let Some(repetition) = (reexecution.get_repetition())
-            .or((!is_lane && round_count % 2 == 1).then(Repetition::default))
-        {
+        while let Some(repetition) = rounds.get_repetition() {
             let round = execute_round(self, round_count, repetition);
-            reexecution.add_round(&self.comparator, round);
+            rounds.add_round(&self.comparator, round);
             round_count += 1;
         }
-        reexecution.record_failure(&self.comparator);
-        reexecution
-    }
-
-    /// Whether the sides' transactions and store writes in the concurrent replay are equal.
-    fn are_transactions_paired(&mut self, candidate: &Observation, control: &Observation) -> bool {
-        let is_unowned =
-            |effect: &&Effect| matches!(effect, Effect::Transaction(_) | Effect::Write(_));
-        let [candidate, control] =
-            [candidate, control].map(|side| Vec::from_iter(side.effects.iter().filter(is_unowned)));
-        let (keys, timestamp) = (&mut KeyMap::default(), CAPTURE_TIME.parse().unwrap());
-        candidate.len() == control.len()
-            && candidate.into_iter().zip(control).all(|effects| {
-                let pairing = self.comparator.pair_effects(keys, effects.into(), None, timestamp);
-                self.needs_verification |= pairing.as_ref().is_some_and(|it| it.has_derived_value);
-                // A lane checks a transaction that has other columns.
-                pairing.is_some_and(|pairing| !pairing.has_added_value)
-            })
+        rounds.record_failure(&self.comparator);
+        rounds
     }
 
     pub fn compare_request(&mut self, request: Request, service: Service) -> Comparison {
         self.counters.request_count += 1;
-        let [production, control, candidate] = self.get_screened_executions().map(service);
+        let [production, control, candidate] = self.get_learned_executions().map(service);
         let production = self.build_production(request, production);
         let identifiers = SessionIdentifiers { messages: self.state.clone(), ..Default::default() };
-        let candidate = candidate.observe(&production.calls);
-        let control = self.has_control.then(|| control.observe(&production.calls));
-        let mut screening = (self.comparator).screen_request(
-            &mut self.state,
-            production.clone(),
-            &candidate,
-            control.as_ref(),
-        );
-        self.screening_byte_count = screening.estimate_size();
-        if !screening.is_comparable() {
-            let reason = Some(InconclusiveReason::ProductionFailed);
-            return self.comparator.conclude_screening(screening, reason);
-        }
-        self.needs_verification = false;
-        self.is_screened_match = self.comparator.is_screened_match(&mut screening)
-            && control.is_none_or(|control| self.are_transactions_paired(&candidate, &control));
-        self.needs_verification |= screening.has_derived_value();
-        if self.is_screened_match && !self.is_verified {
-            return self.comparator.conclude_screening(screening, None);
-        }
-        let reexecution = self.repeat_rounds(
-            &production,
-            service,
-            &identifiers,
-            screening.list_candidate_fields(),
-        );
-        self.unreproduced_side = reexecution.find_unreproduced_side(&self.comparator, &screening);
-        reexecution.finish(&self.comparator, &mut self.state)
+        let rounds = self.repeat_rounds(&production, service, &identifiers);
+        let learned_round = Round {
+            candidate: candidate.observe(&production.calls),
+            control: control.observe(&production.calls),
+            is_clock_exact: false,
+            ..rounds.get_deciding_round().clone()
+        };
+        self.state = self.comparator.learn_identifiers(&learned_round).messages;
+        rounds.finish(&self.comparator, &mut self.state)
     }
 
     /// Compares the request `METHOD target`.

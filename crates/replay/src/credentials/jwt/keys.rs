@@ -97,14 +97,18 @@ impl SigningKeys {
 }
 
 /// Returns `None` if `algorithm` is no HMAC.
-pub(super) fn sign_hmac(secret: &str, algorithm: &str, message: &[u8]) -> Option<Vec<u8>> {
+pub(super) fn sign_hmac(
+    secret: impl AsRef<[u8]>,
+    algorithm: &str,
+    message: &[u8],
+) -> Option<Vec<u8>> {
     let algorithm = match algorithm {
         "HS256" => hmac::HMAC_SHA256,
         "HS384" => hmac::HMAC_SHA384,
         "HS512" => hmac::HMAC_SHA512,
         _ => return None,
     };
-    Some(hmac::sign(&hmac::Key::new(algorithm, secret.as_bytes()), message).as_ref().into())
+    Some(hmac::sign(&hmac::Key::new(algorithm, secret.as_ref()), message).as_ref().into())
 }
 
 pub(super) fn format_key_id(algorithm: &str) -> String {

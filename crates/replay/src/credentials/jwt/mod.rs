@@ -92,6 +92,8 @@ impl JwtSigner {
             status: 200,
             headers: [("content-type".into(), "application/json".into())].into(),
             body: self.keys.build_key_set().to_string(),
+            telemetry: Some(false),
+            preset: None,
         })
     }
 
@@ -216,7 +218,7 @@ impl JwtSigner {
 }
 
 /// Whether `token` has the HMAC that `secret` gives.
-pub(super) fn verify_token(secret: &str, token: &str) -> bool {
+pub(super) fn verify_token(secret: impl AsRef<[u8]>, token: &str) -> bool {
     let (message, signature) = token.rsplit_once('.').unwrap_or_default();
     let header = message.split('.').next().and_then(decode_object).unwrap_or_default();
     let algorithm = header.get("alg").and_then(Value::as_str).unwrap_or_default();

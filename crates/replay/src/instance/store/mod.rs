@@ -1,6 +1,6 @@
 //! What a replay needs from a server that holds a service's state.
 //!
-//! `crates/shadowtee/tests/database/conformance.rs` checks every implementation against this contract.
+//! `crates/shadowtee/tests/database/conformance.rs` checks this contract.
 
 mod postgresql;
 pub(crate) mod redis;
@@ -18,8 +18,8 @@ use shadowtee_masking::Masker;
 use shadowtee_sandbox::Sandbox;
 
 pub use self::postgresql::PostgresqlImage;
-pub(crate) use self::postgresql::{MAX_WRITE_ATTEMPT_COUNT, PostgresqlStore};
-pub use self::redis::RedisImage;
+pub(crate) use self::postgresql::convert_event;
+pub use self::redis::{KeyChange, RedisImage, RedisStore};
 use crate::error::format_error_chain;
 
 /// Why a store cannot be used any further. The text is not scrubbed.
@@ -48,31 +48,11 @@ pub struct Commits {
     pub schema_changes: Vec<String>,
 }
 
-/// The writes that a store has had since its baseline.
-pub struct SavedWrites {
-    /// How many rows or elements it holds.
-    pub row_count: usize,
-    content: Box<dyn Any>,
-}
-
-impl SavedWrites {
-    fn into_content<T: Any>(self) -> T {
-        *self.content.downcast().expect("only the store that saved the writes gets them")
-    }
-}
-
 /// The immutable state from which copies of a store start. Partitions share it.
 #[async_trait(?Send)]
-pub trait StoreImage: Send + Sync {
-    /// Starts a private copy at production's addresses in `sandbox`. Its files are in `directory`,
-    /// which must not exist.
-    async fn start_copy(
-        &self,
-        sandbox: &Sandbox,
-        directory: &Path,
-    ) -> Result<Box<dyn Store>, StoreError>;
-
-    /// Like `start_copy`, but for a migration whose result becomes another image.
+pub trait StoreImage: Any + Send + Sync {
+    /// Starts a copy at production's addresses in `sandbox`, for a migration whose result becomes another image.
+    /// Its files are in `directory`, which must not exist.
     async fn start_migration(
         &self,
         sandbox: &Sandbox,
@@ -93,16 +73,15 @@ pub trait StoreMigration {
 /// A private copy of a store in one sandbox. Dropping it ends the server and deletes its files.
 #[async_trait(?Send)]
 pub trait Store: Any {
-    /// Returns every write that the server has acknowledged since the last call, except those of
-    /// `undo_writes` and `redo_writes`. Success also proves that the server works.
+    /// Returns every write that the server has acknowledged since the last call.
+    /// Success also proves that the server works.
     async fn read_commits(&self) -> Result<Commits, StoreError>;
 
-    /// Like `read_commits`, and makes the resulting state the one that `undo_writes` restores. A copy
-    /// that needs a baseline must get its first one before any `read_commits`.
+    /// Like `read_commits`, and makes the resulting state the one that later changes are relative to.
     async fn set_baseline(&self) -> Result<Commits, StoreError>;
 
     /// Prepares for a request that is executed alone, at the time that the sandbox's clock shows. That
-    /// clock has shown at most `latest_time` since the last call. It needs a baseline.
+    /// clock has shown at most `latest_time` since the last call.
     async fn start_execution(&self, _latest_time: Timestamp) -> Result<(), StoreError> {
         Ok(())
     }
@@ -110,23 +89,7 @@ pub trait Store: Any {
     /// Removes from the `effects` of one execution those of this store that later ones include.
     fn fold_effects(&self, _effects: &mut Vec<Effect>) {}
 
-    /// Whether the service may have used a named store, as far as `read_commits` has seen since
-    /// `start_execution`. No named store has a change log.
-    fn has_unlogged_access(&self) -> bool;
-
-    /// Whether `read_commits` has reported a write since the baseline was set or restored.
-    fn has_writes(&self) -> bool;
-
-    /// Undoes the writes that `read_commits` has reported. It needs a baseline.
-    async fn undo_writes(&self) -> Result<(), StoreError>;
-
-    /// Returns the writes that `undo_writes` would undo.
-    fn save_writes(&self) -> SavedWrites;
-
-    /// Makes this store's saved `writes` again, on its baseline. They are undone like reported ones.
-    async fn redo_writes(&self, writes: SavedWrites) -> Result<(), StoreError>;
-
-    /// Returns false while a client has begun a write and not committed it. It needs a baseline.
+    /// Returns false while a client has begun a write and not committed it.
     async fn is_idle(&self) -> Result<bool, StoreError>;
 
     /// Lists the paths of the stored booleans that `masker` clears although no rule redacts them.

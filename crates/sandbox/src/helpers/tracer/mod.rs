@@ -4,12 +4,20 @@
 //! process can name it, and the tree dies with it. It has no capability in its own user namespace.
 
 mod emulation;
+mod interval_timers;
 #[allow(unsafe_code)]
 mod payload;
 mod rules;
 mod stops;
+#[allow(unsafe_code)]
+mod syscalls;
+mod time_format;
+mod timed_calls;
+mod timer_files;
+mod timer_queue;
 mod tracee;
 mod vdso;
+mod waits;
 
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::process::{ExitCode, Stdio};
@@ -18,8 +26,9 @@ use nix::sys::ptrace::{self, Options};
 use nix::unistd::Pid;
 use seccompiler::SeccompAction;
 
-use self::rules::Rules;
+use self::rules::{Rules, list_virtual_clocks};
 use self::stops::StopHandler;
+use self::timer_queue::TimerQueue;
 use self::vdso::VdsoPatch;
 use super::bubblewrap::{Bubblewrap, TracingFiles};
 use super::staging::Bindings;
@@ -36,7 +45,8 @@ const TRACE_OPTIONS: Options = Options::PTRACE_O_EXITKILL
     .union(Options::PTRACE_O_TRACESYSGOOD)
     .union(Options::PTRACE_O_TRACEVFORK);
 
-/// `launcher` sends the request with the clock page and, if there is one, standard input.
+/// `launcher` sends the request with the clock page and, if there are any, the deadline page and standard
+/// input.
 pub(super) fn run_tracer(launcher: &WorkerSocket) -> Result<ExitCode> {
     let ((request, bindings), descriptors) = launcher.receive_request()?;
     let (handler, root_pid) =
@@ -55,9 +65,12 @@ fn start_tree(
         return Err(SandboxError::Setup("the tracer received no clock page".into()));
     };
     let clock = ClockReader::map(&clock_page).describe("map the clock page")?;
-    let patch = VdsoPatch::new(&format!("/proc/1/fd/{}", clock_page.as_raw_fd()))
+    let deadline_page = request.has_virtual_timers.then(|| descriptors.next()).flatten();
+    let timers = TimerQueue::new(deadline_page).describe("map the deadline page")?;
+    let page_path = format!("/proc/1/fd/{}", clock_page.as_raw_fd());
+    let patch = VdsoPatch::new(&page_path, &list_virtual_clocks(request.has_virtual_timers))
         .describe_with_fix("patch this kernel's vDSO", REAL_CLOCK_FIX)?;
-    let rules = Rules::new();
+    let rules = Rules::new(request.has_virtual_timers);
     let filter = (rules.to_seccomp_rules())
         .and_then(|rules| seccomp::compile_filter(rules, SeccompAction::Trace(0)))
         .describe("compile the virtual clock's seccomp filter")?;
@@ -82,5 +95,5 @@ fn start_tree(
         return Err(errno).describe_with_fix("trace a sandboxed process", &fix);
     }
     drop(start_writer);
-    Ok((StopHandler::new(clock, patch, rules), root_pid))
+    Ok((StopHandler::new(clock, patch, rules, timers), root_pid))
 }

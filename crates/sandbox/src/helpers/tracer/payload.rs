@@ -8,14 +8,16 @@ use crate::clock::{ClockPage, NANOSECONDS_PER_SECOND};
 pub(super) const KERNEL_FUNCTION_SLOT: usize = 0;
 /// Holds the address of the clock page. While it is 0, the time comes from a traced system call.
 pub(super) const PAGE_SLOT: usize = 8;
+/// Holds a bit for each virtual clock's ID.
+pub(super) const CLOCK_MASK_SLOT: usize = 16;
 /// Holds the NUL-terminated path of the clock page.
-pub(super) const PATH_SLOT: usize = 16;
+pub(super) const PATH_SLOT: usize = 20;
 /// Maps the clock page, and then makes a traced `clock_gettime` call with `mmap`'s result in `rbx`.
-pub(super) const MAP_PAGE_ENTRY: usize = 40;
+pub(super) const MAP_PAGE_ENTRY: usize = 44;
 pub(super) const CLOCK_GETTIME_ENTRY: usize = 128;
 pub(super) const GETTIMEOFDAY_ENTRY: usize = 192;
 pub(super) const TIME_ENTRY: usize = 256;
-pub(super) const PAYLOAD_BYTES: usize = 384;
+pub(super) const PAYLOAD_BYTES: usize = 448;
 
 // SAFETY: the assembly below defines the symbol as exactly this many read-only bytes.
 unsafe extern "C" {
@@ -58,7 +60,7 @@ shadowtee_clock_payload:
     endbr64
     cmp edi, 31
     ja 2f
-    mov eax, {wall_clock_mask}
+    mov eax, [rip + .Lpayload + {clock_mask_slot}]
     bt eax, edi
     jnc 2f
     push rsi
@@ -78,6 +80,7 @@ shadowtee_clock_payload:
 2:  test rdi, rdi
     jz 3f
     push rdi
+    xor edi, edi
     call .Lread_time
     pop rdi
     mov [rdi], rax
@@ -91,6 +94,7 @@ shadowtee_clock_payload:
     .org .Lpayload + {time_entry}
     endbr64
     push rdi
+    xor edi, edi
     call .Lread_time
     pop rdi
     test rdi, rdi
@@ -98,34 +102,46 @@ shadowtee_clock_payload:
     mov [rdi], rax
 2:  ret
 
-    // Returns the seconds in rax and the nanoseconds in rdx, as `ClockReader::read_time_ns` does.
+    // Reads the clock in edi as `ClockReader::read_time` does. Returns the seconds in rax and the
+    // nanoseconds in rdx.
 .Lread_time:
     mov rax, [rip + .Lpayload + {page_slot}]
     test rax, rax
     jz 2f
-    push qword ptr [rax + {ceiling_field}]
-    push qword ptr [rax + {offset_field}]
-    sub rsp, 24
+    push rbx
+    push r12
+    push rdi
+    sub rsp, 16
+    mov rbx, rax
+3:  mov r12, [rbx + {sequence_field}]
+    and r12, -2
+    mov rax, [rbx + {frozen_field}]
+    test rax, rax
+    jnz 4f
     mov edi, {clock_monotonic}
     mov rsi, rsp
     call qword ptr [rip + .Lpayload + {kernel_function_slot}]
+    imul rax, [rsp], {nanoseconds_per_second}
+    add rax, [rsp + 8]
+    add rax, [rbx + {monotonic_offset_field}]
+4:  mov ecx, [rsp + 16]
+    mov edx, {wall_clock_mask}
+    bt edx, ecx
+    jnc 5f
+    add rax, [rbx + {wall_offset_field}]
+    cmp rax, [rbx + {ceiling_field}]
+    cmovg rax, [rbx + {ceiling_field}]
+5:  cmp r12, [rbx + {sequence_field}]
+    jne 3b
+    add rsp, 24
+    pop r12
+    pop rbx
     mov ecx, {nanoseconds_per_second}
-    pop rax
-    imul rax, rcx
-    pop rdx
-    add rax, rdx
-    pop rdx
-    pop rdx
-    add rax, rdx
-    pop rdx
-    cmp rax, rdx
-    cmovg rax, rdx
     xor edx, edx
     div rcx
     ret
 2:  sub rsp, 16
     mov eax, {sys_clock_gettime}
-    xor edi, edi
     mov rsi, rsp
     syscall
     pop rax
@@ -137,6 +153,7 @@ shadowtee_clock_payload:
     "#,
     kernel_function_slot = const KERNEL_FUNCTION_SLOT,
     page_slot = const PAGE_SLOT,
+    clock_mask_slot = const CLOCK_MASK_SLOT,
     path_slot = const PATH_SLOT,
     map_page_entry = const MAP_PAGE_ENTRY,
     clock_gettime_entry = const CLOCK_GETTIME_ENTRY,
@@ -144,7 +161,10 @@ shadowtee_clock_payload:
     time_entry = const TIME_ENTRY,
     payload_bytes = const PAYLOAD_BYTES,
     page_bytes = const size_of::<ClockPage>(),
-    offset_field = const offset_of!(ClockPage, offset_ns),
+    sequence_field = const offset_of!(ClockPage, sequence),
+    frozen_field = const offset_of!(ClockPage, frozen_ns),
+    monotonic_offset_field = const offset_of!(ClockPage, monotonic_offset_ns),
+    wall_offset_field = const offset_of!(ClockPage, wall_offset_ns),
     ceiling_field = const offset_of!(ClockPage, ceiling_ns),
     wall_clock_mask = const build_clock_mask(&super::rules::WALL_CLOCKS),
     nanoseconds_per_second = const NANOSECONDS_PER_SECOND,
@@ -157,7 +177,7 @@ shadowtee_clock_payload:
     sys_clock_gettime = const libc::SYS_clock_gettime,
 );
 
-const fn build_clock_mask(clock_ids: &[i32]) -> u32 {
+pub(super) const fn build_clock_mask(clock_ids: &[i32]) -> u32 {
     match clock_ids {
         [] => 0,
         [first, rest @ ..] => 1 << *first | build_clock_mask(rest),

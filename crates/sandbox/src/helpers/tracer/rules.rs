@@ -1,4 +1,4 @@
-//! The system calls that read the wall clock or take a time on it. One table defines both the
+//! The system calls that read a virtual clock or take a time on it. One table defines both the
 //! seccomp filter that stops them and what the tracer then does.
 
 use std::collections::BTreeMap;
@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use libc::user_regs_struct as Registers;
 use seccompiler::{BackendError, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompRule};
 
+use super::timed_calls::{Origin, TimedCall, list_timed_calls};
 use super::tracee::get_argument;
 
 /// `CLOCK_TAI` reads the same as the others, as on a host whose TAI offset is not set.
@@ -15,31 +16,69 @@ pub(super) const WALL_CLOCKS: [i32; 4] = [
     libc::CLOCK_REALTIME_ALARM,
     libc::CLOCK_TAI,
 ];
-const SYS_FUTEX_WAIT: i64 = 455;
+/// With virtual timers, all of these read the same.
+pub(super) const MONOTONIC_CLOCKS: [i32; 5] = [
+    libc::CLOCK_MONOTONIC,
+    libc::CLOCK_MONOTONIC_RAW,
+    libc::CLOCK_MONOTONIC_COARSE,
+    libc::CLOCK_BOOTTIME,
+    libc::CLOCK_BOOTTIME_ALARM,
+];
+
+pub(super) fn list_virtual_clocks(has_virtual_timers: bool) -> Vec<i32> {
+    [&WALL_CLOCKS[..], if has_virtual_timers { &MONOTONIC_CLOCKS } else { &[] }].concat()
+}
 
 #[derive(Clone, Copy)]
 pub(super) enum Action {
-    AnswerClockGettime,
-    AnswerGettimeofday,
-    AnswerTime,
+    ReadClock(ClockCall),
     /// The argument at this index points to a `timespec`.
     TranslateDeadline(u8),
     /// Argument 0 names a timer of any clock, and argument 2 points to an `itimerspec`.
     TranslateTimer(TimerKind),
+    // With virtual timers, these replace the two above.
+    Wait(TimedCall),
+    RestartWait,
+    SetAlarm,
+    SetTimer(TimerKind),
+    GetTimer(TimerKind),
 }
 
 #[derive(Clone, Copy)]
+pub(super) enum ClockCall {
+    ClockGettime,
+    Gettimeofday,
+    Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum TimerKind {
+    /// `ITIMER_REAL`.
+    Alarm,
     Descriptor,
     Posix,
 }
 
 #[derive(Clone, Copy)]
-enum Condition {
+pub(super) enum Condition {
     /// The 32-bit argument at `index` has `value` in the bits of `mask`.
     Bits { index: u8, mask: i32, value: i32 },
     /// The argument at this index is not a null pointer.
     Pointer(u8),
+    /// The 32-bit argument at this index is not 0.
+    NonZero(u8),
+}
+
+impl Condition {
+    pub(super) fn equals(index: u8, value: i32) -> Self {
+        Self::Bits { index, mask: !0, value }
+    }
+
+    /// Tests the `TIMER_ABSTIME` flag in argument 1.
+    pub(super) fn is_absolute(expected: bool) -> Self {
+        let mask = libc::TIMER_ABSTIME;
+        Self::Bits { index: 1, mask, value: if expected { mask } else { 0 } }
+    }
 }
 
 struct Rule {
@@ -51,41 +90,46 @@ struct Rule {
 pub(super) struct Rules(Vec<Rule>);
 
 impl Rules {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(has_virtual_timers: bool) -> Self {
         use Action::*;
-        use Condition::*;
         let mut rules = Vec::new();
         let mut add_rule = |syscall, conditions: &[Condition], action| {
             rules.push(Rule { syscall, conditions: conditions.into(), action });
         };
-        let equals = |index, value| Bits { index, mask: !0, value };
-        let is_absolute = Bits { index: 1, mask: libc::TIMER_ABSTIME, value: libc::TIMER_ABSTIME };
-        add_rule(libc::SYS_gettimeofday, &[], AnswerGettimeofday);
-        add_rule(libc::SYS_time, &[], AnswerTime);
-        for clock_id in WALL_CLOCKS {
-            add_rule(libc::SYS_clock_gettime, &[equals(0, clock_id)], AnswerClockGettime);
-            let conditions = [equals(0, clock_id), is_absolute];
-            add_rule(libc::SYS_clock_nanosleep, &conditions, TranslateDeadline(2));
+        add_rule(libc::SYS_gettimeofday, &[], ReadClock(ClockCall::Gettimeofday));
+        add_rule(libc::SYS_time, &[], ReadClock(ClockCall::Time));
+        for clock_id in list_virtual_clocks(has_virtual_timers) {
+            let conditions = [Condition::equals(0, clock_id)];
+            add_rule(libc::SYS_clock_gettime, &conditions, ReadClock(ClockCall::ClockGettime));
         }
-        // glibc sets `FUTEX_CLOCK_REALTIME` on waits without a deadline too.
-        for value in [
-            libc::FUTEX_WAIT_BITSET | libc::FUTEX_CLOCK_REALTIME,
-            libc::FUTEX_WAIT_REQUEUE_PI | libc::FUTEX_CLOCK_REALTIME,
-            libc::FUTEX_LOCK_PI2 | libc::FUTEX_CLOCK_REALTIME,
-            libc::FUTEX_LOCK_PI,
-        ] {
-            let operation = Bits { index: 1, mask: !libc::FUTEX_PRIVATE_FLAG, value };
-            add_rule(libc::SYS_futex, &[operation, Pointer(3)], TranslateDeadline(3));
+        for (syscall, conditions, call) in list_timed_calls() {
+            if has_virtual_timers {
+                add_rule(syscall, &conditions, Wait(call));
+            } else if call.origin == Origin::WallClock {
+                add_rule(syscall, &conditions, TranslateDeadline(call.timeout_index));
+            }
         }
-        for (syscall, index) in [(libc::SYS_futex_waitv, 3), (SYS_FUTEX_WAIT, 4)] {
-            let conditions = [Pointer(index), equals(index + 1, libc::CLOCK_REALTIME)];
-            add_rule(syscall, &conditions, TranslateDeadline(index));
+        if has_virtual_timers {
+            let is_real_time = [Condition::equals(0, libc::ITIMER_REAL)];
+            add_rule(libc::SYS_restart_syscall, &[], RestartWait);
+            add_rule(libc::SYS_alarm, &[], SetAlarm);
+            for (set_syscall, get_syscall, conditions, kind) in [
+                (libc::SYS_setitimer, libc::SYS_getitimer, &is_real_time[..], TimerKind::Alarm),
+                (libc::SYS_timer_settime, libc::SYS_timer_gettime, &[], TimerKind::Posix),
+                (libc::SYS_timerfd_settime, libc::SYS_timerfd_gettime, &[], TimerKind::Descriptor),
+            ] {
+                add_rule(set_syscall, conditions, SetTimer(kind));
+                add_rule(get_syscall, conditions, GetTimer(kind));
+            }
+        } else {
+            let is_absolute = [Condition::is_absolute(true)];
+            add_rule(
+                libc::SYS_timerfd_settime,
+                &is_absolute,
+                TranslateTimer(TimerKind::Descriptor),
+            );
+            add_rule(libc::SYS_timer_settime, &is_absolute, TranslateTimer(TimerKind::Posix));
         }
-        for syscall in [libc::SYS_mq_timedsend, libc::SYS_mq_timedreceive] {
-            add_rule(syscall, &[Pointer(4)], TranslateDeadline(4));
-        }
-        add_rule(libc::SYS_timerfd_settime, &[is_absolute], TranslateTimer(TimerKind::Descriptor));
-        add_rule(libc::SYS_timer_settime, &[is_absolute], TranslateTimer(TimerKind::Posix));
         Self(rules)
     }
 
@@ -96,6 +140,7 @@ impl Rules {
                 get_argument(registers, index) as i32 & mask == value
             }
             Condition::Pointer(index) => get_argument(registers, index) != 0,
+            Condition::NonZero(index) => get_argument(registers, index) as i32 != 0,
         };
         let mut rules = self.0.iter().filter(|rule| rule.syscall == registers.orig_rax as i64);
         rules.find(|rule| rule.conditions.iter().all(is_met)).map(|rule| rule.action)
@@ -109,6 +154,9 @@ impl Rules {
             }
             Condition::Pointer(index) => {
                 SeccompCondition::new(index, SeccompCmpArgLen::Qword, SeccompCmpOp::Ne, 0)
+            }
+            Condition::NonZero(index) => {
+                SeccompCondition::new(index, SeccompCmpArgLen::Dword, SeccompCmpOp::Ne, 0)
             }
         };
         let mut seccomp_rules = BTreeMap::<_, Vec<_>>::new();

@@ -23,6 +23,20 @@ pub(super) fn skip_syscall(tid: Pid, registers: Registers, result: i64) -> io::R
     Ok(ptrace::setregs(tid, Registers { orig_rax: u64::MAX, rax: result as u64, ..registers })?)
 }
 
+/// The same with the result of an emulation. `EFAULT` and `EINVAL` are the program's errors, and any
+/// other is the tracer's.
+pub(super) fn answer_syscall(
+    tid: Pid,
+    registers: Registers,
+    result: nix::Result<i64>,
+) -> io::Result<()> {
+    let return_value = match result {
+        Err(errno @ (Errno::EFAULT | Errno::EINVAL)) => -(errno as i64),
+        result => result?,
+    };
+    skip_syscall(tid, registers, return_value)
+}
+
 /// Writes as a debugger does: also to read-only private pages, and it extends the stack.
 pub(super) fn write_words(tid: Pid, address: u64, words: &[u64]) -> io::Result<()> {
     for (index, &word) in words.iter().enumerate() {
@@ -50,4 +64,9 @@ pub(super) fn write_output(tid: Pid, address: u64, words: &[i64]) -> nix::Result
         return Err(Errno::EFAULT);
     }
     Ok(())
+}
+
+/// The same, unless `address` is a null pointer.
+pub(super) fn write_optional_output(tid: Pid, address: u64, words: &[i64]) -> nix::Result<()> {
+    if address == 0 { Ok(()) } else { write_output(tid, address, words) }
 }

@@ -1,4 +1,4 @@
-//! Points the wall-clock symbols of a process's vDSO at the payload, before the process runs.
+//! Points the clock symbols of a process's vDSO at the payload, before the process runs.
 //!
 //! Every runtime finds these functions through the vDSO's symbol table, whether it is linked
 //! statically or dynamically. No instruction of the kernel's image changes.
@@ -33,7 +33,10 @@ pub(super) struct VdsoPatch {
 
 impl VdsoPatch {
     /// `page_path` is the path of the clock page in the sandbox.
-    pub(super) fn new(page_path: &str) -> Result<Self, Box<dyn std::error::Error>> {
+    pub(super) fn new(
+        page_path: &str,
+        virtual_clocks: &[i32],
+    ) -> Result<Self, Box<dyn std::error::Error>> {
         let image = &read_own_image()?[..];
         let get_offset = |item: *const u8| item.addr() - image.as_ptr().addr();
         let header = FileHeader64::<NativeEndian>::parse(image)?;
@@ -70,6 +73,8 @@ impl VdsoPatch {
             replaced_fields.push((field_offset, payload_offset as usize + entry));
         }
         let mut payload = PAYLOAD;
+        payload[CLOCK_MASK_SLOT..PATH_SLOT]
+            .copy_from_slice(&build_clock_mask(virtual_clocks).to_ne_bytes());
         payload[PATH_SLOT..MAP_PAGE_ENTRY - 1][..page_path.len()]
             .copy_from_slice(page_path.as_bytes());
         Ok(Self {

@@ -22,8 +22,6 @@ use crate::commands::progress::Progress;
 /// An experiment runs four services and four databases.
 const CORES_PER_EXPERIMENT: usize = 4;
 const MAX_CONCURRENCY: usize = 6;
-/// Each pass restarts the services. A match needs few, and the search needs no other verdict.
-const MAX_SEARCH_PASS_COUNT: usize = 2;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 type Requests = BTreeSet<CaptureId>;
@@ -73,10 +71,8 @@ impl Experiments<'_> {
             list_candidates(&masker, &self.runner.list_captures()?, self.database.as_ref());
         let keeps = Vec::from_iter(candidates.into_iter().map(Change::Keep));
         let mut spoiled = Requests::from_iter(self.selection.spoiled.keys().copied());
-        let (baseline, mut comparisons) = futures::try_join!(
-            self.replay(&[], &spoiled, MAX_SEARCH_PASS_COUNT),
-            self.replay(&keeps, &spoiled, usize::MAX)
-        )?;
+        let (baseline, mut comparisons) =
+            futures::try_join!(self.replay(&[], &spoiled), self.replay(&keeps, &spoiled))?;
         anyhow::ensure!(
             !comparisons.is_empty(),
             "no experiment gave a verdict: see the warnings above"
@@ -91,8 +87,7 @@ impl Experiments<'_> {
         let rules = self.list_rules(&comparisons);
         if !rules.is_empty() {
             let needed = Vec::from_iter(changes.iter().map(|(change, _)| change.clone()));
-            comparisons =
-                self.replay(&[&needed[..], &rules].concat(), &spoiled, usize::MAX).await?;
+            comparisons = self.replay(&[&needed[..], &rules].concat(), &spoiled).await?;
             changes.extend(self.select_changes(&needed, &rules, list_matches(&comparisons)).await?);
             comparisons.retain(|Comparison { verdict, .. }| verdict.kind != VerdictKind::Match);
         }
@@ -108,11 +103,7 @@ impl Experiments<'_> {
     ) -> anyhow::Result<Vec<(Change, Requests)>> {
         let test_changes = async |indexes: Vec<usize>, requests: &Requests| {
             let applied = indexes.into_iter().map(|index| &changes[index]).chain(fixed_changes);
-            Ok(list_matches(
-                &self
-                    .replay(&Vec::from_iter(applied.cloned()), requests, MAX_SEARCH_PASS_COUNT)
-                    .await?,
-            ))
+            Ok(list_matches(&self.replay(&Vec::from_iter(applied.cloned()), requests).await?))
         };
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         let concurrency = (core_count / CORES_PER_EXPERIMENT).clamp(1, MAX_CONCURRENCY);
@@ -120,8 +111,8 @@ impl Experiments<'_> {
         Ok(needed.into_iter().map(|(index, lost)| (changes[index].clone(), lost)).collect())
     }
 
-    /// Lists a rule for each field in which a request differs both in the run and in `comparisons`. A
-    /// session replay alone also differs where it lacks other sessions' writes.
+    /// Lists a rule for each field in which a request differs both in the run and in `comparisons`. An
+    /// experiment also differs where it lacks other sessions' writes.
     fn list_rules(&self, comparisons: &[Comparison]) -> Vec<Change> {
         let (mut rules, mut failed_sessions) = (BTreeMap::new(), BTreeSet::new());
         for Comparison { verdict, .. } in comparisons {
@@ -154,7 +145,6 @@ impl Experiments<'_> {
         &self,
         changes: &[Change],
         requests: &Requests,
-        max_pass_count: usize,
     ) -> anyhow::Result<Vec<Comparison>> {
         let (mut fields, mut rules) = (Vec::new(), Vec::new());
         for change in changes {
@@ -169,12 +159,8 @@ impl Experiments<'_> {
             rewrite_capture: Some(Box::new(move |capture| trial.rewrite_capture(capture))),
         };
         self.started_count.update(|count| count + 1);
-        let experiment = self.runner.run_experiment(
-            |id| requests.contains(&id),
-            input_changes,
-            rules,
-            max_pass_count,
-        );
+        let experiment =
+            self.runner.run_experiment(|id| requests.contains(&id), input_changes, rules);
         let comparisons = experiment.await?;
         self.finished_count.update(|count| count + 1);
         Ok(comparisons)

@@ -13,14 +13,18 @@ use anyhow::{Context, bail, ensure};
 use shadowtee_audit::DatabaseSample;
 use shadowtee_capture::RunId;
 use shadowtee_cluster::Run;
+use shadowtee_config::Config;
 use shadowtee_masking::{Key, Masker, Policy};
 use shadowtee_replay::ExperimentRunner;
 use shadowtee_rpc::{Role, Transport};
+use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::experiments::{Experiments, Findings};
 use self::proposal::Proposal;
-use self::sessions::{SessionSelection, read_first_verdicts};
+pub(super) use self::search::find_needed_changes;
+use self::sessions::SessionSelection;
+pub(super) use self::sessions::read_first_verdicts;
 use super::options::{Admin, ConfigOption};
 use super::output::print_json;
 use super::setup::read_document;
@@ -90,6 +94,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// Creates a directory for overlays, which `teardown` removes if the process is killed.
+pub fn create_experiment_directory(config: &Config) -> std::io::Result<TempDir> {
+    let parent_directory = config.cluster.data_directory.join("calibrate");
+    std::fs::create_dir_all(&parent_directory)?;
+    TempDir::with_prefix_in(OVERLAY_PREFIX, parent_directory)
+}
+
 async fn run_experiments(
     Admin { config, controller, .. }: &Admin,
     arguments: &Arguments,
@@ -108,9 +119,7 @@ async fn run_experiments(
         Some(database) => Some(DatabaseSample::read(database, SAMPLED_ROW_COUNT).await?),
         None => None,
     };
-    let parent_directory = config.cluster.data_directory.join("calibrate");
-    std::fs::create_dir_all(&parent_directory)?;
-    let directory = tempfile::TempDir::with_prefix_in(OVERLAY_PREFIX, parent_directory)?;
+    let directory = create_experiment_directory(config)?;
     let transport = Transport::new(Role::Admin, config.cluster.credentials_directory.as_deref())?;
     let host = (config, &*std::path::absolute(&arguments.config.config)?, &transport);
     let generations = controller.list_generations().await?;

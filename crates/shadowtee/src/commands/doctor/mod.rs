@@ -91,6 +91,7 @@ async fn run_checks(option: &ConfigOption) -> Vec<Check> {
         "virtual clock",
         host::check_virtual_clock(is_clock_virtual).await,
     ));
+    checks.extend(is_clock_virtual.then(host::check_virtual_timers));
     let config = match config {
         Ok(config) => config,
         Err(error) => {

@@ -9,19 +9,20 @@ use serde_json::json;
 use shadowtee_capture::Fingerprint;
 use shadowtee_cluster::{ControllerClient, ControllerError, Generation};
 use shadowtee_config::DatabaseConfig;
-use shadowtee_database::{Snapshot, SnapshotStore, run_blocking};
+use shadowtee_database::{Snapshot, SnapshotStore, SnapshotUploader, run_blocking};
 use shadowtee_log::LogClient;
 use shadowtee_logging::print_status;
 use shadowtee_masking::{Key, Masker, Policy};
 use shadowtee_sandbox::SandboxSpec;
 use shadowtee_snapshot::{Progress, SnapshotBuilder};
 
-use super::describe_follow_problems;
+use super::check_followers;
 use crate::commands::options::Admin;
 use crate::commands::output::print_json;
 use crate::commands::ownership::check_user;
 use crate::commands::shutdown::listen_for_shutdown;
 
+const REPLACEMENT_MESSAGE: &str = "the key or policy has changed, so there is no new generation";
 const REGISTRATION_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const POLICY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const CONTROLLER_TIMEOUT: Duration = Duration::from_millis(500);
@@ -36,7 +37,7 @@ pub async fn create_generation(admin: &Admin, json: bool) -> anyhow::Result<()> 
     // Only the node's follower gives a generation with a change log.
     if store.has_served()
         && store.is_served()
-        && describe_follow_problems(&admin.config).await?.is_none()
+        && check_followers(&admin.config).await?.can_follow_any
     {
         store.request_cut()?;
         tokio::select! {
@@ -60,13 +61,18 @@ pub async fn create_generation(admin: &Admin, json: bool) -> anyhow::Result<()> 
         return Ok(());
     }
     check_user(&admin.config.cluster.data_directory)?;
-    let builder = create_builder(admin).await?;
-    let create = async { register_snapshot(admin, &builder.create_snapshot().await?).await };
+    let builder = create_builder(admin, &store).await?;
+    let create = async {
+        let snapshot = tokio::select! {
+            snapshot = Box::pin(builder.create_snapshot()) => snapshot?,
+            _ = wait_for_replacement(admin, builder.masker.fingerprint()) => {
+                bail!("{REPLACEMENT_MESSAGE}. Run the command again")
+            }
+        };
+        register_snapshot(admin, &store, &snapshot).await
+    };
     let generation = tokio::select! {
         generation = Box::pin(create) => generation?,
-        _ = wait_for_replacement(admin, builder.masker.fingerprint()) => {
-            bail!("the key or policy has changed, so there is no new generation. Run the command again")
-        }
         () = show_progress(&builder.progress) => unreachable!("the progress bar never ends"),
         () = shutdown => bail!("interrupted, so there is no new generation"),
     };
@@ -104,7 +110,10 @@ pub fn get_database_config(admin: &Admin) -> anyhow::Result<&DatabaseConfig> {
 }
 
 /// Returns a builder that masks with the cluster's active policy.
-pub async fn create_builder(admin: &Admin) -> anyhow::Result<SnapshotBuilder> {
+pub async fn create_builder(
+    admin: &Admin,
+    store: &SnapshotStore,
+) -> anyhow::Result<SnapshotBuilder> {
     let config = get_database_config(admin)?.clone();
     let key_file = &admin.config.masking.key_file;
     let key = Key::load(key_file)?;
@@ -123,7 +132,7 @@ pub async fn create_builder(admin: &Admin) -> anyhow::Result<SnapshotBuilder> {
     Ok(SnapshotBuilder {
         config,
         masker,
-        store: SnapshotStore::new(&admin.config),
+        store: store.clone(),
         clock: Arc::new(move || {
             let log = log.clone();
             Box::pin(async move { log.get_cluster_time().await.map_err(|error| error.to_string()) })
@@ -163,21 +172,54 @@ pub async fn wait_for_replacement(admin: &Admin, fingerprint: Fingerprint) -> Fi
     }
 }
 
-/// Waits for the controller, since the snapshot may have taken hours. A refused one is deleted.
-pub async fn register_snapshot(admin: &Admin, snapshot: &Snapshot) -> anyhow::Result<Generation> {
+/// Stores `snapshot` in the log, and then registers it. It waits for the log and the controller, since
+/// the snapshot may have taken hours. One that either of them refuses is deleted.
+pub async fn register_snapshot(
+    admin: &Admin,
+    store: &SnapshotStore,
+    snapshot: &Snapshot,
+) -> anyhow::Result<Generation> {
     let generation = snapshot.to_generation(get_database_config(admin)?.snapshot.address.clone());
-    loop {
-        match admin.controller.add_generation(generation.clone()).await {
-            Ok(id) => return Ok(Generation { id, ..generation }),
-            Err(error @ ControllerError::Refused(_)) => {
-                let store = SnapshotStore::new(&admin.config);
-                run_blocking(move || store.remove_snapshot(&generation)).await?;
-                return Err(error.into());
-            }
-            Err(error) => tracing::warn!("waiting to register {}: {error}", snapshot.name()),
+    let uploader = SnapshotUploader::new(&admin.log);
+    let upload = async {
+        uploader.upload_snapshot(snapshot).await?;
+        while let Err(error) = store.flush_change_log().await {
+            wait_for_retry(snapshot, &error).await;
         }
-        tokio::time::sleep(REGISTRATION_RETRY_INTERVAL).await;
+        anyhow::Ok(())
+    };
+    let register = async {
+        tokio::select! {
+            result = upload => result?,
+            _ = wait_for_replacement(admin, generation.fingerprint) => bail!(REPLACEMENT_MESSAGE),
+        }
+        loop {
+            match admin.controller.add_generation(generation.clone()).await {
+                Err(error @ ControllerError::Unavailable(_)) => {
+                    wait_for_retry(snapshot, &error).await;
+                }
+                result => return Ok(result?),
+            }
+        }
+    };
+    let error = match Box::pin(register).await {
+        Ok(id) => {
+            super::unlisted::mark_registered(&generation);
+            return Ok(Generation { id, ..generation });
+        }
+        Err(error) => error,
+    };
+    if let Err(error) = uploader.remove_snapshot(&generation).await {
+        tracing::warn!("cannot delete {} yet: {error}", snapshot.name());
     }
+    let store = store.clone();
+    run_blocking(move || store.remove_snapshot(&generation)).await?;
+    Err(error)
+}
+
+async fn wait_for_retry(snapshot: &Snapshot, error: &impl std::fmt::Display) {
+    tracing::warn!("waiting to register {}: {error}", snapshot.name());
+    tokio::time::sleep(REGISTRATION_RETRY_INTERVAL).await;
 }
 
 /// Shows `progress` until the future is dropped.

@@ -2,7 +2,11 @@
 
 mod create;
 mod heartbeat;
+mod retention;
+mod scheduler;
 mod serve;
+mod standby;
+mod unlisted;
 
 use std::process::ExitCode;
 
@@ -15,8 +19,10 @@ use shadowtee_config::{Config, SnapshotMethod};
 use shadowtee_database::{Snapshot, SnapshotStore, run_blocking};
 use shadowtee_logging::{print_diagnostic, print_status};
 use shadowtee_masking::{Key, Masker, Policy};
+use shadowtee_snapshot::{list_server_problems, list_source_servers};
 
 pub use self::create::wait_for_cut;
+use self::unlisted::Inventory;
 use super::options::{Admin, ConfigOption};
 use super::output::{print_json, print_table};
 use super::teardown::lock_data_directory;
@@ -53,7 +59,7 @@ enum Command {
     /// Runs the snapshot node, which cuts, expires and serves generations.
     ///
     /// It cuts one at each database.snapshot.interval and when an overlay exceeds its quota, removes
-    /// those whose captures have expired, and serves their files at database.snapshot.address.
+    /// those whose captures have expired, and stores them and their change log on the log nodes.
     Serve,
     /// Compares every generation on this machine with its checksums.
     Verify,
@@ -88,24 +94,12 @@ async fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Command::Create => create::create_generation(&admin, arguments.json).await?,
         Command::List => list_generations(&admin, arguments.json).await?,
         Command::Serve => {
-            let serve = async |problem: &_| serve::serve_snapshots(&admin, problem).await;
+            let serve = async |heartbeats: &_| serve::serve_snapshots(&admin, heartbeats).await;
             heartbeat::run_with_heartbeats(&admin.controller, serve).await?;
         }
         Command::Verify => return verify_generations(&admin, arguments.json).await,
         Command::Remove { id } => {
-            let generations = admin.controller.list_generations().await?;
-            let generation = generations.iter().find(|generation| generation.id == id);
-            let generation = generation.with_context(|| format!("there is no generation {id}"))?;
-            let store = SnapshotStore::new(&admin.config);
-            let is_local = store
-                .find_directory(generation)
-                .is_some_and(|it| it.starts_with(store.directory()));
-            remove_generation(&admin, generation).await?;
-            if !is_local {
-                print_diagnostic!(
-                    "Its files are not on this host. `snapshot serve` deletes them on theirs."
-                );
-            }
+            remove_generation(&admin, id).await?;
             if arguments.json {
                 print_json(&json!({ "removed": id }))?;
             } else {
@@ -116,53 +110,82 @@ async fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Returns what is lost because production cannot be followed and how to get it, or `None` if it
-/// can be. With `database.snapshot.method = "follow"`, that text is an error.
-pub async fn describe_follow_problems(config: &Config) -> anyhow::Result<Option<String>> {
-    let database = config.database.as_ref().filter(|database| database.has_unnamed_database());
-    let Some(database) = database else { return Ok(None) };
-    let policy = Policy::load(&config.masking.policy_file)?;
-    let masker = Masker::new(&Key::load(&config.masking.key_file)?, &policy);
-    let mut problems = shadowtee_snapshot::list_follow_problems(database, &masker).await?;
-    if database.snapshot.method == Some(SnapshotMethod::Copy) {
-        problems.insert(0, "database.snapshot.method is \"copy\"".into());
-    }
-    if problems.is_empty() {
-        return Ok(None);
-    }
-    let list = problems.join("\n  - ");
-    anyhow::ensure!(
-        database.snapshot.method != Some(SnapshotMethod::Follow),
-        "database.snapshot.method = \"follow\" is refused. Use \"copy\", or fix this in production:\n  - {list}"
-    );
-    Ok(Some(format!(
-        "Production's changes are not followed, so a request that depends on another session's or \
-         service's writes since the snapshot gets no conclusive verdict. To follow them, fix this:\n  - {list}"
-    )))
+/// Which of production's databases the snapshot node would follow.
+#[derive(Default)]
+pub struct FollowCheck {
+    pub can_follow_any: bool,
+    /// What is lost because a database cannot be followed, and how to get it.
+    pub problems: Option<String>,
 }
 
-async fn remove_generation(admin: &Admin, generation: &Generation) -> anyhow::Result<()> {
-    admin.controller.remove_generation(generation.id).await?;
-    let (store, generation) = (SnapshotStore::new(&admin.config), generation.clone());
-    let remaining = admin.controller.list_generations().await;
-    run_blocking(move || {
-        store.remove_snapshot(&generation)?;
-        Ok(store.remove_generations(&[generation], &remaining?)?)
-    })
-    .await
+/// With `database.snapshot.method = "follow"`, a problem of the unnamed database is an error.
+pub async fn check_followers(config: &Config) -> anyhow::Result<FollowCheck> {
+    let (mut check, mut descriptions) = (FollowCheck::default(), Vec::new());
+    for server in config.database.iter().flat_map(list_source_servers) {
+        if server.iter().any(|database| database.name.is_some() && database.source_url.is_none()) {
+            continue;
+        }
+        let policy = Policy::load(&config.masking.policy_file)?;
+        let masker = Masker::new(&Key::load(&config.masking.key_file)?, &policy);
+        for (database, mut problems) in
+            server.iter().zip(list_server_problems(&server, &masker).await?)
+        {
+            if database.snapshot.method == Some(SnapshotMethod::Copy) {
+                problems.insert(0, "database.snapshot.method is \"copy\"".into());
+            }
+            check.can_follow_any |= problems.is_empty();
+            let list = problems.join("\n  - ");
+            let subject = match &database.name {
+                _ if problems.is_empty() => continue,
+                Some(name) => format!("The changes of the database {name}"),
+                None if database.snapshot.method == Some(SnapshotMethod::Follow) => anyhow::bail!(
+                    "database.snapshot.method = \"follow\" is refused. Use \"copy\", or fix this in production:\n  - {list}"
+                ),
+                None => "Production's changes".into(),
+            };
+            descriptions.push(format!(
+                "{subject} are not followed, so a request that depends on another session's or \
+                 service's writes since the snapshot gets no conclusive verdict. To follow them, fix this:\n  - {list}"
+            ));
+        }
+    }
+    check.problems = descriptions.into_iter().reduce(|text, next| format!("{text}\n{next}"));
+    Ok(check)
+}
+
+async fn remove_generation(admin: &Admin, id: GenerationId) -> anyhow::Result<()> {
+    let inventory = Inventory::read(admin).await?;
+    if inventory.unlisted.iter().any(|generation| generation.id == id) {
+        return inventory.remove_unlisted(admin, id).await;
+    }
+    let generation = inventory.listed.iter().find(|generation| generation.id == id);
+    let generation = generation.with_context(|| format!("there is no generation {id}"))?;
+    let store = SnapshotStore::new(&admin.config);
+    let is_local =
+        store.find_directory(generation).is_some_and(|it| it.starts_with(store.directory()));
+    retention::remove_generation(admin, generation).await?;
+    if !is_local {
+        print_diagnostic!(
+            "Its files are not on this host. `snapshot serve` deletes them on theirs."
+        );
+    }
+    Ok(())
 }
 
 async fn verify_generations(admin: &Admin, json: bool) -> anyhow::Result<ExitCode> {
     let (store, mut results) = (SnapshotStore::new(&admin.config), Vec::new());
-    // A worker fetches a served generation only when it needs it.
+    let generations = admin.controller.list_generations().await?;
+    // A worker fetches a generation only when it needs it.
+    let is_worker = generations.iter().any(|generation| store.has_fetched(generation));
     let was_created_here = |generation: &Generation| {
         generation.directory.parent() == Some(store.directory()) && store.has_served()
     };
-    for generation in admin.controller.list_generations().await? {
+    for generation in generations {
         if let Some(directory) = store.find_directory(&generation) {
             let result = run_blocking(move || Snapshot::open(&directory)?.verify()).await;
             results.push((generation.id, result.err().map(|error| error.to_string())));
-        } else if generation.server_address.is_none() || was_created_here(&generation) {
+        } else if generation.server_address.is_none() && !is_worker || was_created_here(&generation)
+        {
             let problem = format!("{} is missing", generation.directory.display());
             results.push((generation.id, Some(problem)));
         }
@@ -181,7 +204,11 @@ async fn verify_generations(admin: &Admin, json: bool) -> anyhow::Result<ExitCod
 }
 
 async fn list_generations(admin: &Admin, json: bool) -> anyhow::Result<()> {
-    let generations = admin.controller.list_generations().await?;
+    let Inventory { listed, unlisted } = Inventory::read(admin).await?;
+    for Generation { id, .. } in &unlisted {
+        print_diagnostic!("The controllers have lost generation {id}, so no run uses it.");
+    }
+    let generations = [listed, unlisted].concat();
     if json {
         return print_json(&generations);
     }

@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
-use shadowtee_config::Config;
+use shadowtee_config::{Config, DatabaseConfig};
 use shadowtee_database::SnapshotStore;
 use shadowtee_log::{SpanStore, StoreUse};
 use shadowtee_logging::{print_diagnostic, print_status};
@@ -53,14 +53,29 @@ fn open_directory(path: &Path) -> anyhow::Result<File> {
         .with_context(|| format!("cannot open cluster.data_directory, {}", path.display()))
 }
 
-/// Returns the name of the follower's replication slot, if production has it. With `removes`, it
-/// drops the slot.
-async fn find_slot(config: &Config, removes: bool) -> anyhow::Result<Option<String>> {
-    let store = SnapshotStore::new(config);
-    if !store.may_have_slot() {
-        return Ok(None);
+/// Returns the names of the followers' replication slots that production has. With `removes`, it drops
+/// them, also on the servers that `source_url` named earlier.
+async fn find_slots(config: &Config, removes: bool) -> anyhow::Result<Vec<String>> {
+    let (store, mut names) = (SnapshotStore::new(config), Vec::new());
+    let section = &config.database.clone().unwrap_or_default();
+    for database in shadowtee_snapshot::list_source_servers(section).iter().flatten() {
+        let store = store.for_database(database.name.as_deref());
+        if store.may_have_slot() {
+            names.extend(find_slot(&store, database, removes).await?);
+        }
     }
-    let database = &config.database.clone().unwrap_or_default();
+    if removes {
+        let result = shadowtee_snapshot::drop_former_slots(section, &store).await;
+        result.context("nothing is removed from this host")?;
+    }
+    Ok(names)
+}
+
+async fn find_slot(
+    store: &SnapshotStore,
+    database: &DatabaseConfig,
+    removes: bool,
+) -> anyhow::Result<Option<String>> {
     let name = &store.read_slot_name(database)?;
     let find = async {
         let exists = shadowtee_snapshot::has_slot(database, name).await?;
@@ -72,7 +87,7 @@ async fn find_slot(config: &Config, removes: bool) -> anyhow::Result<Option<Stri
     find.await.with_context(|| {
         format!(
             "nothing is removed, because production may still have the replication slot {name}. If \
-             production is gone, delete .slot and .follower in cluster.data_directory/snapshots first"
+             production is gone, delete .slot* and .follower* in cluster.data_directory/snapshots first"
         )
     })
 }
@@ -139,7 +154,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         result => result?,
     }
     let mut items = Vec::new();
-    if let Some(name) = find_slot(&config, arguments.yes).await? {
+    for name in find_slots(&config, arguments.yes).await? {
         items.push(("production's replication slot", name, ByteSize(0)));
     }
     let objects = find_objects(&config, &arguments).await.context(
@@ -154,7 +169,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         ensure!(!arguments.yes, "nothing is removed, because {reason}");
         print_diagnostic!("--yes alone removes nothing, because {reason}.");
     }
-    items.extend(objects.into_iter().map(|(url, size)| ("tiered captures", url, ByteSize(size))));
+    items.extend(
+        objects
+            .into_iter()
+            .map(|(url, size)| ("tiered captures and snapshots", url, ByteSize(size))),
+    );
     for (name, content) in SUBDIRECTORIES {
         let directory = data_directory.join(name);
         if directory.is_dir() {

@@ -23,7 +23,7 @@ use super::apply::{build_replacement, load_settings};
 use super::options::{Admin, ConfigOption};
 use super::run::{StartArguments, start_run};
 use super::shutdown::listen_for_shutdown;
-use super::snapshot::describe_follow_problems;
+use super::snapshot::check_followers;
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(90);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -154,9 +154,9 @@ async fn start_snapshots(
 
 /// Prints why production cannot be followed, or fails with that if `follow` is the configured method.
 async fn can_follow(admin: &Admin) -> anyhow::Result<bool> {
-    let problems = describe_follow_problems(&admin.config).await?;
-    problems.iter().for_each(|problems| print_diagnostic!("{problems}"));
-    Ok(problems.is_none())
+    let check = check_followers(&admin.config).await?;
+    check.problems.iter().for_each(|problems| print_diagnostic!("{problems}"));
+    Ok(check.can_follow_any)
 }
 
 async fn wait_until_healthy(admin: &Admin, settings: Settings) -> anyhow::Result<()> {

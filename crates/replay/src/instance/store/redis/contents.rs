@@ -5,38 +5,34 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use shadowtee_redis::{Entry, Key, RedisError, SnapshotFile};
 
 /// A key's entry, or `None` if it does not exist.
-pub(super) type KeyState = Option<Arc<Entry>>;
+pub type KeyState = Option<Arc<Entry>>;
 type Listed = Result<(Key, KeyState), RedisError>;
 
 #[derive(Clone)]
 pub(super) struct Contents {
     file: Arc<SnapshotFile>,
     pub changes: HashMap<Key, KeyState>,
-    /// The databases in which no key of the file is left.
-    flushed_indexes: HashSet<u8>,
 }
 
 impl Contents {
     pub fn new(file: SnapshotFile) -> Self {
-        Self { file: file.into(), changes: HashMap::default(), flushed_indexes: HashSet::default() }
+        Self { file: file.into(), changes: HashMap::default() }
     }
 
     pub fn get_state(&self, key: &Key) -> Result<KeyState, RedisError> {
         match self.changes.get(key) {
             Some(state) => Ok(state.clone()),
-            None if self.flushed_indexes.contains(&key.database_index) => Ok(None),
-            None => Ok(self.file.read_entry(key)?.map(Arc::new)),
+            None => self.read_stored_state(key),
         }
     }
 
-    /// Empties the databases with these `indexes`.
-    pub fn flush_databases(&mut self, indexes: RangeInclusive<u8>) {
-        self.changes.retain(|key, _| !indexes.contains(&key.database_index));
-        self.flushed_indexes.extend(indexes);
+    /// Returns the state of `key` in the snapshot.
+    pub fn read_stored_state(&self, key: &Key) -> Result<KeyState, RedisError> {
+        Ok(self.file.read_entry(key)?.map(Arc::new))
     }
 
     /// Iterates over all entries.
@@ -60,9 +56,7 @@ impl Contents {
         stored: impl Iterator<Item = Result<(Key, Entry), RedisError>>,
         is_selected: impl Fn(&Entry) -> bool,
     ) -> impl Iterator<Item = Listed> {
-        let is_replaced = |key: &Key| {
-            self.changes.contains_key(key) || self.flushed_indexes.contains(&key.database_index)
-        };
+        let is_replaced = |key: &Key| self.changes.contains_key(key);
         let stored =
             stored.filter(move |result| !result.as_ref().is_ok_and(|found| is_replaced(&found.0)));
         let changed = self

@@ -2,7 +2,6 @@
 //!
 //! See `journal/redis.md`.
 
-mod command_effects;
 mod contents;
 mod parts;
 mod state_effects;
@@ -20,18 +19,19 @@ use shadowtee_database::{ConnectionCount, MigrationEffect, Snapshot, run_blockin
 use shadowtee_diff::{Effect, StoreWrite};
 use shadowtee_masking::{Masker, Policy};
 use shadowtee_redis::{
-    Command, CommandStream, Key, RedisError, ShadowRedis, SnapshotFile, WriteOutcome, find_program,
+    Command, CommandStream, Key, RedisError, ShadowRedis, SnapshotFile, find_program,
 };
 use shadowtee_sandbox::Sandbox;
 use tokio::sync::Mutex;
 
-use self::command_effects::ExpiryTimes;
-use self::contents::{Contents, KeyState};
+use self::contents::Contents;
+pub(crate) use self::contents::KeyState;
 use self::parts::{Parts, describe_command, escape_name, split_command};
+pub use self::state_effects::KeyChange;
 use self::state_effects::{WriteTracker, get_own_operation};
-use super::{Commits, SavedWrites, Store, StoreError, StoreImage, StoreMigration};
+use super::{Commits, Store, StoreError, StoreImage, StoreMigration};
 
-/// The operation of every change of a key, so that a command and a net change have one label.
+/// The operation of every change of a key.
 pub(crate) const WRITE_OPERATION: &str = "write";
 
 impl From<RedisError> for StoreError {
@@ -89,7 +89,9 @@ impl RedisImage {
         .await
     }
 
-    async fn start_store(
+    /// Starts a private copy at production's addresses in `sandbox`. Its files are in `directory`, which must
+    /// not exist.
+    pub async fn start_copy(
         &self,
         sandbox: &Sandbox,
         directory: &Path,
@@ -106,12 +108,11 @@ impl RedisImage {
         Ok(RedisStore {
             image: RefCell::new(self.clone()),
             stream: Mutex::new(stream),
-            expiry_times: RefCell::default(),
             tracker: RefCell::default(),
-            has_untracked_write: Cell::new(false),
-            has_access: Cell::new(false),
+            accessed_keys: RefCell::default(),
             quota_bytes: used_bytes.midpoint(self.config.max_memory.as_u64()),
             is_over_quota: Cell::new(false),
+            is_paused: Cell::new(false),
             server,
             sandbox: sandbox.clone(),
         })
@@ -133,28 +134,26 @@ impl RedisImage {
             .find_redis_template(&name)
             .map_or_else(|| derive_template(&name), String::from);
         let (operation, key) = (operation.to_owned().into(), Some(key.name.clone()));
-        Effect::Write(Arc::new(StoreWrite { source, operation, target, key, parts, is_no_op }))
+        Effect::Write(Arc::new(StoreWrite {
+            source,
+            operation,
+            target,
+            key,
+            order_group: 0,
+            parts,
+            is_no_op,
+        }))
     }
 }
 
 #[async_trait(?Send)]
 impl StoreImage for RedisImage {
-    async fn start_copy(
-        &self,
-        sandbox: &Sandbox,
-        directory: &Path,
-    ) -> Result<Box<dyn Store>, StoreError> {
-        Ok(Box::new(self.start_store(sandbox, directory).await?))
-    }
-
     async fn start_migration(
         &self,
         sandbox: &Sandbox,
         directory: &Path,
     ) -> Result<Box<dyn StoreMigration>, StoreError> {
-        let store = self.start_store(sandbox, directory).await?;
-        store.set_baseline().await?;
-        Ok(Box::new(store))
+        Ok(Box::new(self.start_copy(sandbox, directory).await?))
     }
 
     fn migration_effects(&self) -> &[MigrationEffect] {
@@ -162,48 +161,59 @@ impl StoreImage for RedisImage {
     }
 }
 
-struct RedisStore {
-    /// Its contents follow the server's once there is a baseline.
+/// A running copy of a [`RedisImage`].
+pub struct RedisStore {
+    /// Its contents follow the server's.
     image: RefCell<RedisImage>,
     stream: Mutex<CommandStream>,
-    expiry_times: RefCell<ExpiryTimes>,
-    /// Present once there is a baseline.
-    tracker: RefCell<Option<WriteTracker>>,
-    has_untracked_write: Cell<bool>,
-    /// Whether a client has used the server since the execution started.
-    has_access: Cell<bool>,
+    tracker: RefCell<WriteTracker>,
+    /// What clients may have read or written since the execution started.
+    accessed_keys: RefCell<HashSet<Key>>,
     /// Halfway from the snapshot's size to `max_memory`.
     quota_bytes: u64,
     is_over_quota: Cell<bool>,
+    is_paused: Cell<bool>,
     server: ShadowRedis,
     sandbox: Sandbox,
 }
 
 impl RedisStore {
+    /// Returns the state of `key`, as far as `read_commits` has seen. It may have expired.
+    pub fn get_state(&self, key: &Key) -> Result<KeyState, StoreError> {
+        self.add_name(self.image.borrow().contents.get_state(key))
+    }
+
+    /// Changes the baseline, which must be the current state. It is not reported as a write, and nor is
+    /// the expiry of a key before it. No client may be active.
+    pub async fn set_states(&self, states: Vec<(Key, KeyState)>) -> Result<(), StoreError> {
+        self.image.borrow_mut().contents.changes.extend(states.iter().cloned());
+        self.add_name(self.server.write_entries(states.into_iter().map(Ok)).await)?;
+        // With another clock and other keys, an earlier expiry would look like a client's deletion.
+        self.add_name(self.stream.lock().await.discard_expiries().await)
+    }
+
+    /// Returns the writes that `read_commits` has reported, and makes their result the baseline.
+    pub fn take_changes(&self) -> Result<Vec<KeyChange>, StoreError> {
+        self.add_name(self.use_tracker(|tracker, image| tracker.take_changes(&image.contents)))
+    }
+
+    /// Makes the clients' writes wait, or lets them continue. `read_commits` waits too.
+    pub async fn pause_writes(&self, is_paused: bool) -> Result<(), StoreError> {
+        self.is_paused.set(is_paused);
+        self.add_name(self.server.pause_writes(is_paused).await)
+    }
+
+    /// Returns the arguments of the execution's commands that can be keys.
+    pub fn take_accessed_keys(&self) -> HashSet<Key> {
+        self.accessed_keys.take()
+    }
+
     fn read_clock_ms(&self) -> u64 {
         Timestamp::from(self.sandbox.read_clock()).0 / 1_000_000
     }
 
     fn use_tracker<T>(&self, action: impl FnOnce(&mut WriteTracker, &mut RedisImage) -> T) -> T {
-        let mut tracker = self.tracker.borrow_mut();
-        action(tracker.as_mut().expect("the store has a baseline"), &mut self.image.borrow_mut())
-    }
-
-    fn list_command_effects(&self, commands: &[Command]) -> Result<Vec<Effect>, RedisError> {
-        let (image, now_ms, mut effects) = (self.image.borrow(), self.read_clock_ms(), Vec::new());
-        for command in commands {
-            let writes =
-                self.expiry_times.borrow_mut().describe_writes(&image.contents, command, now_ms)?;
-            let operation = get_own_operation(command).unwrap_or(WRITE_OPERATION);
-            let is_no_op = command.outcome == Some(WriteOutcome::NoOp);
-            effects.extend(
-                writes
-                    .into_iter()
-                    .map(|(key, parts)| image.build_effect(operation, &key, parts, is_no_op)),
-            );
-        }
-        self.has_untracked_write.update(|had_one| had_one || !effects.is_empty());
-        Ok(effects)
+        action(&mut self.tracker.borrow_mut(), &mut self.image.borrow_mut())
     }
 
     async fn list_state_effects(&self, commands: &[Command]) -> Result<Vec<Effect>, RedisError> {
@@ -211,22 +221,23 @@ impl RedisStore {
         let (now_ms, mut effects, mut keys) = (self.read_clock_ms(), Vec::new(), BTreeSet::new());
         self.use_tracker(|tracker, image| {
             for (command, names) in commands.iter().zip(key_names) {
+                let is_no_op = command.is_unmodeled_no_op();
                 if names.is_empty() || get_own_operation(command).is_some() {
                     effects.extend(split_command(command).iter().map(|(name, arguments)| {
                         let parts = describe_command(command, arguments);
-                        image.build_effect(&command.name, &command.build_key(name), parts, false)
+                        image.build_effect(&command.name, &command.build_key(name), parts, is_no_op)
                     }));
+                }
+                if is_no_op {
+                    continue;
                 }
                 let index = command.database_index;
                 match command.name.as_str() {
                     "publish" | "spublish" => continue,
                     "swapdb" => return Err(RedisError::Server("SWAPDB is not supported".into())),
-                    "flushall" => image.contents.flush_databases(0..=u8::MAX),
-                    "flushdb" => image.contents.flush_databases(index..=index),
+                    "flushall" => tracker.flush_databases(&mut image.contents, 0..=u8::MAX)?,
+                    "flushdb" => tracker.flush_databases(&mut image.contents, index..=index)?,
                     _ => {}
-                }
-                if names.is_empty() {
-                    tracker.irreversible_command.get_or_insert_with(|| command.name.clone());
                 }
                 for key in command.list_written_keys(&names) {
                     if tracker.add_command(&image.contents, command, &key, now_ms)? {
@@ -258,29 +269,24 @@ impl Store for RedisStore {
     async fn read_commits(&self) -> Result<Commits, StoreError> {
         let mut stream = self.stream.lock().await;
         let batch = self.add_name(stream.read_commands().await)?;
-        self.has_access.update(|had_one| had_one || batch.has_access);
-        let has_baseline = self.tracker.borrow().is_some();
-        let effects = match has_baseline {
-            true => self.list_state_effects(&batch.commands).await,
-            false => self.list_command_effects(&batch.commands),
-        };
+        self.accessed_keys.borrow_mut().extend(batch.accessed_keys);
+        let effects = self.list_state_effects(&batch.commands).await;
         Ok(Commits { effects: self.add_name(effects)?, schema_changes: Vec::new() })
     }
 
     async fn set_baseline(&self) -> Result<Commits, StoreError> {
-        if self.has_untracked_write.get() {
-            return Err(self.image.borrow().to_error("a write was read before the first baseline"));
-        }
-        self.tracker.borrow_mut().get_or_insert_default();
         let commits = self.read_commits().await?;
-        self.tracker.replace(Some(WriteTracker::default()));
+        self.tracker.take();
         Ok(commits)
     }
 
     async fn start_execution(&self, latest_time: Timestamp) -> Result<(), StoreError> {
-        self.has_access.set(false);
+        self.accessed_keys.take();
         self.add_name(self.server.wait_for_clock(&self.sandbox).await)?;
         let range = self.read_clock_ms()..=latest_time.0 / 1_000_000;
+        if !range.is_empty() {
+            self.add_name(self.stream.lock().await.discard_expiries().await)?;
+        }
         let entries = self.use_tracker(|tracker, image| {
             tracker.start_execution();
             match range.is_empty() {
@@ -304,44 +310,8 @@ impl Store for RedisStore {
         effects.reverse();
     }
 
-    fn has_unlogged_access(&self) -> bool {
-        self.has_access.get()
-    }
-
-    fn has_writes(&self) -> bool {
-        self.tracker.borrow().as_ref().is_some_and(WriteTracker::has_writes)
-    }
-
-    async fn undo_writes(&self) -> Result<(), StoreError> {
-        let entries = self.use_tracker(|tracker, image| {
-            if let Some(command) = &tracker.irreversible_command {
-                return Err(image.to_error(format_args!("the command {command} cannot be undone")));
-            }
-            let keys = tracker.restore_baseline(&mut image.contents).into_iter();
-            Ok(Vec::from_iter(keys.map(|key| Ok((key.clone(), image.contents.get_state(&key)?)))))
-        })?;
-        self.add_name(self.server.write_entries(entries.into_iter()).await)
-    }
-
-    fn save_writes(&self) -> SavedWrites {
-        let keys = self.use_tracker(|tracker, image| tracker.list_written_keys(&image.contents));
-        let counts =
-            keys.iter().map(|(_, state)| state.as_ref().map_or(1, |it| it.value.count_elements()));
-        SavedWrites { row_count: counts.sum(), content: Box::new(keys) }
-    }
-
-    async fn redo_writes(&self, writes: SavedWrites) -> Result<(), StoreError> {
-        let keys: Vec<(Key, KeyState)> = writes.into_content();
-        self.use_tracker(|tracker, image| {
-            keys.iter()
-                .cloned()
-                .for_each(|(key, state)| tracker.set_state(&mut image.contents, key, state));
-        });
-        self.add_name(self.server.write_entries(keys.into_iter().map(Ok)).await)
-    }
-
     async fn is_idle(&self) -> Result<bool, StoreError> {
-        Ok(!self.add_name(self.server.has_open_transaction().await)?)
+        Ok(self.is_paused.get() || !self.add_name(self.server.has_open_transaction().await)?)
     }
 
     async fn list_cleared_booleans(

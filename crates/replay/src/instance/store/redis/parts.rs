@@ -1,7 +1,4 @@
 //! Describes a write as the parts of a `StoreWrite`, from a command or from two states of its key.
-//!
-//! Both use the same names, so that noise measured in a request that ran alone applies to the commands
-//! of the concurrent replay.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -202,12 +199,19 @@ fn skip_run<T>(list: &[T], start: usize, length: usize) -> impl Iterator<Item = 
     list[..start].iter().chain(&list[start + length..])
 }
 
-fn describe_streams(old: &Stream, new: &Stream) -> [(&'static str, WriteValue); 3] {
+fn describe_streams(
+    old: &Stream,
+    new: &Stream,
+    removed_ids: &[Bytes],
+) -> [(&'static str, WriteValue); 3] {
     let (left, right, length) = find_common_run(&old.entries, &new.entries);
     let added = skip_run(&new.entries, right, length).map(|(id, fields)| {
         build_stream_entry(id.as_bytes(), fields.iter().map(|(field, value)| (field, value)))
     });
+    let has_entry = |id: &Bytes| old.entries.iter().chain(&new.entries).any(|entry| entry.0 == *id);
+    let absent_ids = BTreeSet::from_iter(removed_ids.iter().filter(|id| !has_entry(id)).cloned());
     let removed = skip_run(&old.entries, left, length).map(|(id, _)| build_text(id));
+    let removed = removed.chain(absent_ids.into_iter().map(WriteValue::from));
     let (changed, destroyed) = compare_maps(&old.groups, &new.groups, &[]);
     let groups = (changed.map(|(name, id)| (escape_name(name), build_text(id))))
         .chain(destroyed.map(|name| (escape_name(name), WriteValue::Null)));
@@ -270,7 +274,7 @@ pub(super) fn describe_values(
         }
         (_, Value::Stream(new)) => {
             let old = if let Some(Value::Stream(old)) = old { old } else { &Stream::default() };
-            parts.extend(describe_streams(old, new));
+            parts.extend(describe_streams(old, new, removed_names));
         }
     }
     let is_empty = |value: &WriteValue| match value {

@@ -1,8 +1,9 @@
-//! Reports the net change of each written key, and remembers how to undo it. Commands that leave the
+//! Reports the net change of each written key, and remembers its earlier state. Commands that leave the
 //! same state are then equal, such as `SETEX` and `SET` followed by `EXPIRE`.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -32,7 +33,8 @@ const UNSEEN_COMMANDS: [&str; 11] = [
 
 /// Returns the name of `command` if it is compared as it is, and not by the state of its keys.
 pub(super) fn get_own_operation(command: &Command) -> Option<&str> {
-    Some(command.name.as_str()).filter(|name| UNSEEN_COMMANDS.contains(name))
+    Some(command.name.as_str())
+        .filter(|name| UNSEEN_COMMANDS.contains(name) || command.is_unmodeled_no_op())
 }
 
 /// What the commands of one execution have done to a key.
@@ -48,6 +50,8 @@ struct KeyHistory {
     relative_expiry: Option<(u64, u64)>,
     /// Whether any of them was not a no-op.
     has_applied_command: bool,
+    /// The arguments of the last of them, if all were trims or pops that found nothing.
+    empty_trim: Option<Vec<Bytes>>,
 }
 
 impl KeyHistory {
@@ -58,11 +62,27 @@ impl KeyHistory {
                 (Some(WriteValue::List(known)), WriteValue::List(elements)) => {
                     known.extend(elements)
                 }
-                (Some(WriteValue::Map(known)), WriteValue::Map(members)) => known.extend(members),
+                (Some(WriteValue::Map(known)), WriteValue::Map(mut members)) => {
+                    // These parts describe a key that is gone again, and so are all of its fields.
+                    members.retain(|(field, value)| {
+                        *value != WriteValue::Null || known.iter().all(|other| other.0 != *field)
+                    });
+                    known.extend(members);
+                }
                 (_, value) => drop(written_parts.insert(name, value)),
             }
         }
     }
+}
+
+/// A key that an execution has written. Its states may be equal.
+pub struct KeyChange {
+    /// The key.
+    pub key: Key,
+    /// Its state in the baseline.
+    pub old_state: KeyState,
+    /// Its current state.
+    pub new_state: KeyState,
 }
 
 #[derive(Default)]
@@ -70,12 +90,10 @@ pub(super) struct WriteTracker {
     /// The baseline's slot in [`Contents::changes`] of each written key.
     baseline: BTreeMap<Key, Option<KeyState>>,
     histories: HashMap<Key, KeyHistory>,
-    /// The first command since the baseline that cannot be undone.
-    pub irreversible_command: Option<String>,
 }
 
 impl WriteTracker {
-    /// Records that `command` names `key`. Returns false if it is the expiry of `key`.
+    /// Records that `command` names `key`. Returns false if it is the expiry of `key`, or only polls it again.
     pub fn add_command(
         &mut self,
         contents: &Contents,
@@ -84,7 +102,8 @@ impl WriteTracker {
         now_ms: u64,
     ) -> Result<bool, RedisError> {
         let is_deletion = matches!(command.name.as_str(), "del" | "unlink");
-        if is_deletion || !self.histories.contains_key(key) {
+        let is_first = !self.histories.contains_key(key);
+        if is_deletion || is_first {
             let state = contents.get_state(key)?;
             let has_expired = state.as_ref().is_some_and(|entry| !entry.is_live(now_ms));
             if is_deletion && has_expired && command.outcome.is_none() {
@@ -96,18 +115,31 @@ impl WriteTracker {
                 .or_insert(KeyHistory { old_state, ..KeyHistory::default() });
         }
         let history = self.histories.get_mut(key).expect("it has just been inserted");
-        history.has_applied_command |= command.outcome != Some(WriteOutcome::NoOp);
+        let is_no_op = command.outcome == Some(WriteOutcome::NoOp);
+        // How often a worker has polled an empty queue is no part of what a request adds to that.
+        if is_no_op && matches!(command.name.as_str(), "ltrim" | "zremrangebyrank") {
+            if history.has_applied_command
+                || history.empty_trim.as_ref() == Some(&command.arguments)
+            {
+                return Ok(false);
+            }
+            history.empty_trim = is_first.then(|| command.arguments.clone());
+        } else if history.empty_trim.take().is_some() && !is_no_op {
+            history.written_parts = None;
+        }
+        history.has_applied_command |= !is_no_op;
         if history.old_state.is_none() {
             let own_arguments = split_command(command).into_iter().filter(|it| it.0 == key.name);
             history.merge_parts(own_arguments.flat_map(|it| describe_command(command, &it.1)));
         }
-        if let ("hdel" | "srem" | "zrem", [_, names @ ..]) | ("lrem", [_, _, names @ ..]) =
+        if let ("hdel" | "srem" | "xdel" | "zrem", [_, names @ ..])
+        | ("lrem" | "smove", [_, _, names @ ..]) =
             (command.name.as_str(), &command.arguments[..])
         {
             history.removed_names.extend_from_slice(names);
         }
         if let Some(time) = command.get_expiry_time()
-            && command.outcome != Some(WriteOutcome::NoOp)
+            && !is_no_op
         {
             history.relative_expiry = command.ttl_ms.map(|ttl_ms| (time, ttl_ms));
         }
@@ -152,37 +184,36 @@ impl WriteTracker {
         !self.histories[key].has_applied_command
     }
 
-    /// Changes `key` in `contents` until the baseline is restored.
-    pub fn set_state(&mut self, contents: &mut Contents, key: Key, state: KeyState) {
+    /// Changes `key` in `contents`, and remembers its state in the baseline.
+    fn set_state(&mut self, contents: &mut Contents, key: Key, state: KeyState) {
         let old_slot = contents.changes.insert(key.clone(), state);
         self.baseline.entry(key).or_insert(old_slot);
     }
 
-    /// Returns the state of each written key.
-    pub fn list_written_keys(&self, contents: &Contents) -> Vec<(Key, KeyState)> {
-        let get_state = |key| contents.changes.get(key).cloned().flatten();
-        self.baseline.keys().map(|key| (key.clone(), get_state(key))).collect()
+    /// Deletes every key of the databases with these `indexes`.
+    pub fn flush_databases(
+        &mut self,
+        contents: &mut Contents,
+        indexes: RangeInclusive<u8>,
+    ) -> Result<(), RedisError> {
+        let keys = contents.list_entries().map(|listed| Ok(listed?.0));
+        let keys = keys.collect::<Result<Vec<_>, RedisError>>()?.into_iter();
+        keys.filter(|key| indexes.contains(&key.database_index))
+            .for_each(|key| self.set_state(contents, key, None));
+        Ok(())
+    }
+
+    /// Returns the changes since the baseline, and makes `contents` the baseline.
+    pub fn take_changes(&mut self, contents: &Contents) -> Result<Vec<KeyChange>, RedisError> {
+        let build_change = |(key, slot): (Key, Option<KeyState>)| {
+            let old_state = slot.map_or_else(|| contents.read_stored_state(&key), Ok)?;
+            Ok(KeyChange { new_state: contents.get_state(&key)?, old_state, key })
+        };
+        std::mem::take(self).baseline.into_iter().map(build_change).collect()
     }
 
     /// Makes later changes relative to the current state.
     pub fn start_execution(&mut self) {
         self.histories.clear();
-    }
-
-    pub fn has_writes(&self) -> bool {
-        !self.baseline.is_empty()
-    }
-
-    /// Restores the baseline in `contents`, and returns the keys that the server must get from there.
-    pub fn restore_baseline(&mut self, contents: &mut Contents) -> Vec<Key> {
-        self.histories.clear();
-        let restore_key = |(key, slot): (Key, Option<KeyState>)| {
-            match slot {
-                Some(state) => contents.changes.insert(key.clone(), state),
-                None => contents.changes.remove(&key),
-            };
-            key
-        };
-        std::mem::take(&mut self.baseline).into_iter().map(restore_key).collect()
     }
 }

@@ -30,11 +30,23 @@ public class Server {
                     writeLine(client, "expired");
                 } else {
                     writeLine(client, "accepted");
-                    CompletableFuture.runAsync(() -> incrementCounter(cache))
+                    int sleepCount = Character.isDigit(command) ? command - '0' : 0;
+                    CompletableFuture.runAsync(() -> sleepRepeatedly(sleepCount))
+                            .thenRunAsync(() -> incrementCounter(cache))
                             .thenCompose(unused -> provider.sendAsync(request, HttpResponse.BodyHandlers.discarding()))
                             .thenRunAsync(() -> writeLine(client, "finished"));
                 }
             }
+        }
+    }
+
+    private static void sleepRepeatedly(int sleepCount) {
+        try {
+            for (int index = 0; index < sleepCount; index++) {
+                Thread.sleep(700);
+            }
+        } catch (InterruptedException error) {
+            throw new IllegalStateException(error);
         }
     }
 

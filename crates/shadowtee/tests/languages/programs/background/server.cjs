@@ -16,6 +16,13 @@ async function runJob(connection) {
   connection.write("finished\n");
 }
 
+async function runLateJob(connection, sleepCount) {
+  for (let index = 0; index < sleepCount; index++) {
+    await promisify(setTimeout)(700);
+  }
+  await runJob(connection);
+}
+
 function serveConnection(connection) {
   connection.on("data", (data) => {
     const command = data.toString();
@@ -24,6 +31,9 @@ function serveConnection(connection) {
     } else if (command === "w") {
       Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 50);
       connection.write("expired\n");
+    } else if (Number(command)) {
+      connection.write("accepted\n");
+      runLateJob(connection, Number(command));
     } else {
       connection.write("accepted\n");
       runJob(connection);

@@ -26,6 +26,13 @@ func runJobs(jobs <-chan net.Conn) {
 	}
 }
 
+func runLateJob(jobs chan<- net.Conn, client net.Conn, sleepCount int) {
+	for index := 0; index < sleepCount; index++ {
+		time.Sleep(700 * time.Millisecond)
+	}
+	jobs <- client
+}
+
 func main() {
 	jobs := make(chan net.Conn, 1)
 	go runJobs(jobs)
@@ -45,6 +52,9 @@ func main() {
 				<-timer.Done()
 				cancel()
 				fmt.Fprintln(client, "expired")
+			case '1', '2', '3', '4':
+				fmt.Fprintln(client, "accepted")
+				go runLateJob(jobs, client, int(command[0]-'0'))
 			default:
 				fmt.Fprintln(client, "accepted")
 				jobs <- client

@@ -26,6 +26,12 @@ def run_jobs():
         threading.Thread(target=call_provider, args=[connection]).start()
 
 
+def run_late_job(connection: socket.socket, sleep_count: int) -> None:
+    for index in range(sleep_count):
+        (threading.Event().wait if index % 2 else time.sleep)(0.7)
+    JOBS.put(connection)
+
+
 threading.Thread(target=run_jobs).start()
 LISTENER = socket.create_server(("", 80))
 while True:
@@ -36,6 +42,9 @@ while True:
         elif command == b"w":
             multiprocessing.Semaphore(0).acquire(timeout=0.05)
             client.sendall(b"expired\n")
+        elif command.isdigit():
+            client.sendall(b"accepted\n")
+            threading.Thread(target=run_late_job, args=[client, int(command)]).start()
         else:
             client.sendall(b"accepted\n")
             JOBS.put(client)

@@ -35,6 +35,15 @@ fn main() -> Result<()> {
                     thread::park_timeout(Duration::from_millis(50));
                     client.write_all(b"expired\n")?;
                 }
+                [digit @ b'1'..=b'4'] => {
+                    client.write_all(b"accepted\n")?;
+                    let (sleep_count, sender) = (digit - b'0', job_sender.clone());
+                    let client = client.try_clone()?;
+                    thread::spawn(move || {
+                        (0..sleep_count).for_each(|_| thread::sleep(Duration::from_millis(700)));
+                        sender.send(client).unwrap();
+                    });
+                }
                 _ => {
                     client.write_all(b"accepted\n")?;
                     job_sender.send(client.try_clone()?).unwrap();

@@ -1,0 +1,44 @@
+//! Shows the branch's wall clock to SQL. Timeouts and statistics keep the real clock.
+
+use core::sync::atomic::Ordering::Relaxed;
+
+use crate::layout::REAL_CLOCK;
+use crate::support::{Call, ProcessCell};
+use crate::{connection, pg};
+
+/// PostgreSQL counts from 2000.
+const EPOCH_UNIX_MICROSECONDS: i64 = 946_684_800_000_000;
+
+static IS_TRANSACTION_TIME_SET: ProcessCell<bool> = ProcessCell::new(false);
+
+fn get_frozen_time() -> Option<pg::TimestampTz> {
+    let clock = connection::get_branch()?.clock.load(Relaxed);
+    (clock != REAL_CLOCK).then(|| clock - EPOCH_UNIX_MICROSECONDS)
+}
+
+/// Sets the source of `now()` and `CURRENT_DATE`, once in each transaction.
+pub unsafe fn set_transaction_time() {
+    if !IS_TRANSACTION_TIME_SET.get() && pg::IsTransactionState() {
+        IS_TRANSACTION_TIME_SET.set(true);
+        if let Some(time) = get_frozen_time() {
+            pg::SetParallelStartTimestamps(time, pg::GetCurrentStatementStartTimestamp());
+        }
+    }
+}
+
+pub fn end_transaction() {
+    IS_TRANSACTION_TIME_SET.set(false);
+}
+
+pub unsafe fn get_time(
+    call: Call,
+    get_real_time: unsafe extern "C" fn(Call) -> pg::Datum,
+) -> pg::Datum {
+    get_frozen_time().map_or_else(|| get_real_time(call), |time| time as pg::Datum)
+}
+
+pub unsafe fn format_time_of_day(call: Call) -> pg::Datum {
+    let format = pg::cstring_to_text(c"Dy Mon DD HH24:MI:SS.US YYYY TZ".as_ptr()) as pg::Datum;
+    let time = get_time(call, pg::clock_timestamp);
+    pg::DirectFunctionCall2Coll(Some(pg::timestamptz_to_char), pg::C_COLLATION_OID, time, format)
+}

@@ -1,0 +1,113 @@
+//! How the candidate's rows differ from the control's, in the terms of production's rows.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shadowtee_capture::{ColumnValue, RowChange, RowOperation};
+use shadowtee_verdict::DifferenceKind;
+
+use super::fold::Row;
+use super::{list_added_values, list_common_columns};
+use crate::pair::Pair;
+use crate::profile::{Inputs, ReuseCheck};
+
+/// One row that production's database does not have as the candidate left it. Each change is the net
+/// change of one execution, with production's keys where the sides generated their own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RowDifference {
+    /// Only the control made this change.
+    Missing(RowChange),
+    /// Only the candidate made this change.
+    Extra(RowChange),
+    /// Both sides wrote the row. If they deleted it, that ends its earlier differences.
+    Columns {
+        /// The control's change.
+        control: RowChange,
+        /// The candidate's change.
+        candidate: RowChange,
+        /// The written columns that differ, or that differed before. Each has its index in the
+        /// control's table, if that has the column, and its index in the candidate's.
+        indexes: Vec<(Option<usize>, usize)>,
+    },
+}
+
+/// Returns the first value of the pair in `keys` whose second value is `value`, or else `value`.
+fn find_counterpart<'a>(keys: &'a [(String, String)], value: &'a str) -> &'a str {
+    keys.iter().find(|pair| pair.1 == value).map_or(value, |pair| &pair.0)
+}
+
+/// Returns `row` with each value translated through each of `key_lists` in turn.
+fn translate_row(row: &Row, key_lists: &[&[(String, String)]]) -> RowChange {
+    let translate_value = |value: &ColumnValue| {
+        let value = value.as_deref()?;
+        Some(key_lists.iter().fold(value, |value, keys| find_counterpart(keys, value)).to_owned())
+    };
+    RowChange {
+        table: Arc::new(row.table.clone()),
+        operation: row.operation,
+        old_values: row.old_values.iter().map(translate_value).collect(),
+        new_values: row.new_values.iter().map(translate_value).collect(),
+    }
+}
+
+impl Pair<'_> {
+    /// `production_keys` are the generated keys as production and the control have them.
+    pub(crate) fn list_row_differences<'r>(
+        &mut self,
+        control: impl Iterator<Item = &'r RowChange>,
+        candidate: impl Iterator<Item = &'r RowChange>,
+        production_keys: &[(String, String)],
+    ) -> Vec<RowDifference> {
+        let (pairs, unpaired) = self.pair_rows(control, candidate);
+        let side_keys = self.findings.new_keys.clone();
+        let translate_control = |row: &Row| translate_row(row, &[production_keys]);
+        let translate_candidate = |row: &Row| translate_row(row, &[&side_keys, production_keys]);
+        let mut differences = Vec::from_iter(unpaired.iter().map(|(kind, row)| match kind {
+            DifferenceKind::Missing => RowDifference::Missing(translate_control(row)),
+            _ => RowDifference::Extra(translate_candidate(row)),
+        }));
+        for (control, candidate) in pairs {
+            let is_deleted = candidate.operation == RowOperation::Delete;
+            let indexes = if is_deleted {
+                Vec::new()
+            } else {
+                self.list_differing_columns(&control, &candidate)
+            };
+            if is_deleted || !indexes.is_empty() {
+                differences.push(RowDifference::Columns {
+                    control: translate_control(&control),
+                    candidate: translate_candidate(&candidate),
+                    indexes,
+                });
+            }
+        }
+        differences
+    }
+
+    fn list_differing_columns(
+        &mut self,
+        control: &Row,
+        candidate: &Row,
+    ) -> Vec<(Option<usize>, usize)> {
+        let added_values = list_added_values(control, candidate);
+        let mut indexes = Vec::from_iter(
+            added_values.filter(|(.., is_default)| !is_default).map(|(index, ..)| (None, index)),
+        );
+        for (column, left, right) in list_common_columns(control.table, candidate.table) {
+            self.findings.deviations.clear();
+            self.scope.notes.take();
+            self.compare_column(column, (control, left), (candidate, right));
+            let findings = &mut self.findings;
+            self.scope.remove_side_noise(findings, Inputs::Equal, None, ReuseCheck::Skipped);
+            // A rule decides what is reported. The session must read its own write regardless.
+            let is_different =
+                !findings.deviations.is_empty() || !self.scope.notes.take().used_rules.is_empty();
+            let old_values = (control.get_old_value(left), candidate.get_old_value(right));
+            let is_written = old_values != (control.get_value(left), candidate.get_value(right));
+            if is_different || (is_written && old_values.0 != old_values.1) {
+                indexes.push((Some(left), right));
+            }
+        }
+        indexes
+    }
+}

@@ -1,0 +1,51 @@
+//! Uses the profile without deciding a verdict.
+
+use std::collections::BTreeSet;
+
+use crate::comparator::Comparator;
+use crate::deviation::Deviation;
+use crate::input::format_route;
+use crate::round::Round;
+use crate::scope::Scope;
+
+impl Comparator {
+    /// Whether the candidate in `round` has the control's key of a new row where its own row has another.
+    pub fn has_wrong_reference(&self, round: &Round) -> bool {
+        let capture = &round.production.capture;
+        let route = format_route(capture);
+        let scope = Scope::new(&self.settings, &route, capture.header.timestamp);
+        round
+            .assess(&scope)
+            .candidate
+            .iter()
+            .any(|found| found.actual.as_ref().is_some_and(|it| it.is_moved_key))
+    }
+
+    /// Whether `rounds` of one request have different deviations only in fields where the control is known to vary,
+    /// and their controls deviate from production nowhere else.
+    pub fn differ_only_by_chance(&self, rounds: [&Round; 2]) -> bool {
+        let capture = &rounds[0].production.capture;
+        let route = format_route(capture);
+        let scope = Scope::new(&self.settings, &route, capture.header.timestamp);
+        let results = rounds.map(|round| round.assess(&scope));
+        let profile = scope.profile();
+        let is_chance = |found: &Deviation| profile.does_control_vary(&route, &found.field);
+        let [left, right] = results.each_ref().map(|result| {
+            let deviations = result.candidate.iter().filter(|found| !is_chance(found));
+            BTreeSet::from_iter(deviations.map(|found| &found.field))
+        });
+        left == right
+            && results.iter().all(|result| result.reference.iter().all(is_chance))
+            && results.iter().flat_map(|it| it.reference.iter().chain(&it.candidate)).any(is_chance)
+    }
+
+    /// Returns in how many places the candidate differs from the control in `round`, except for known noise
+    /// and what a rule accepts.
+    pub fn count_regressions(&self, round: &Round) -> usize {
+        let capture = &round.production.capture;
+        let route = format_route(capture);
+        let scope = Scope::new(&self.settings, &route, capture.header.timestamp);
+        let deviations = round.assess(&scope).candidate;
+        deviations.iter().filter(|found| scope.find_acceptance(found).is_none()).count()
+    }
+}

@@ -1,0 +1,85 @@
+//! Compares and learns from effects that belong to no request: those of a start or of a background job.
+
+use shadowtee_capture::{RowOperation, Timestamp};
+
+use crate::channel::Calls;
+use crate::comparator::Comparator;
+use crate::identifier::{KeyMap, SessionState};
+use crate::input::{CallAnswer, Effect, ObservedCall};
+use crate::pair::{Findings, Pair, Relation, TimeTolerance};
+use crate::profile::{Inputs, ReuseCheck};
+use crate::scope::Scope;
+
+impl Comparator {
+    /// Learns the values of a job that are generated identifiers on both `sides`.
+    pub fn learn_generated_values(&self, sides: [&Effect; 2], timestamp: Timestamp) {
+        self.learn_from_effects(sides.map(std::slice::from_ref), timestamp, false);
+    }
+
+    /// Learns which values vary between the transactions of two starts of the control. Returns whether any does.
+    pub fn learn_from_startups(&self, startups: [&[Effect]; 2], timestamp: Timestamp) -> bool {
+        self.learn_from_effects(startups, timestamp, true)
+    }
+
+    fn learn_from_effects(
+        &self,
+        effects: [&[Effect]; 2],
+        timestamp: Timestamp,
+        learns_any_value: bool,
+    ) -> bool {
+        let (scope, session) = (Scope::new(&self.settings, "", timestamp), SessionState::default());
+        let mut pair = Pair::new(&scope, Relation::Repetitions, &session);
+        pair.time_tolerance = TimeTolerance::Everywhere;
+        let [left, right] = effects.map(|effects| effects.iter().flat_map(Effect::as_rows));
+        pair.compare_writes(effects[0], effects[1]);
+        pair.compare_rows(left, right);
+        scope.learn_variations(&pair.findings.deviations, Inputs::Equal, learns_any_value);
+        !pair.findings.deviations.is_empty()
+    }
+
+    /// Whether two effects whose requests are unknown are equal. If so, `keys` gets the keys that
+    /// they generated.
+    pub fn pair_effects(
+        &self,
+        keys: &mut KeyMap,
+        [candidate, control]: [&Effect; 2],
+        timestamp: Timestamp,
+    ) -> bool {
+        let (scope, session) = (Scope::new(&self.settings, "", timestamp), SessionState::default());
+        let mut pair = Pair::new(&scope, Relation::Sides, &session);
+        (pair.known_keys, pair.time_tolerance) = (Some(&*keys), TimeTolerance::Everywhere);
+        match (control, candidate) {
+            (Effect::Transaction(left), Effect::Transaction(right)) => {
+                // The changes past the size limit are unknown, so they may differ.
+                if left.iter().chain(right).any(|row| row.operation == RowOperation::Omitted) {
+                    return false;
+                }
+                pair.compare_rows(left.iter(), right.iter());
+            }
+            (Effect::Write(_), Effect::Write(_)) => {
+                pair.compare_writes(std::slice::from_ref(control), std::slice::from_ref(candidate));
+            }
+            (Effect::Call(left), Effect::Call(right)) => {
+                let [left, right] = [left, right].map(|call| {
+                    let (request, answer) = (call.request.clone(), CallAnswer::Unanswered);
+                    [Effect::Call(ObservedCall { request, answer })]
+                });
+                let [left, right] = [&left, &right]
+                    .map(|effects| Calls { recordings: &[], effects: Some(effects) });
+                pair.compare_calls(left, right);
+            }
+            _ => return false,
+        }
+        let mut findings = pair.findings;
+        let mut trial = Findings { deviations: findings.deviations.clone(), ..Findings::default() };
+        scope.remove_side_noise(&mut trial, Inputs::Different, None, ReuseCheck::Skipped);
+        if !trial.deviations.is_empty() {
+            return false;
+        }
+        scope.remove_side_noise(&mut findings, Inputs::Different, None, ReuseCheck::Tentative);
+        if findings.deviations.is_empty() {
+            keys.extend(&findings.new_keys);
+        }
+        findings.deviations.is_empty()
+    }
+}

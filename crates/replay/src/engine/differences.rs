@@ -1,0 +1,197 @@
+//! The candidate's differences from production's rows, and their form in the log.
+//!
+//! They are committed with the verdict of their request, so a partition's next owner can restore them,
+//! and other partitions can read the shared ones.
+
+use std::cell::LazyCell;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shadowtee_capture::{RecordHeader, RowChange, RowOperation, Timestamp};
+use shadowtee_diff::{Comparator, Round, RowDifference};
+use shadowtee_state::{ChangeHistory, State};
+use tokio::time::{Instant, sleep};
+
+use super::commits::Counterparts;
+use super::own_identifiers::list_generated_values;
+use super::patch::{Position, get_change, split_difference};
+use crate::ReplayError;
+use crate::context::RunContext;
+use crate::run_log::retry_call;
+
+const FORMAT_VERSION: u8 = 1;
+const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// When a difference took effect, in terms that do not depend on a generation.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Date {
+    /// With production's transaction that has this timestamp.
+    Commit(Timestamp),
+    /// With the response at `response`, on production's state of the time `state`.
+    Request { state: Timestamp, response: Timestamp },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct DatedDifference {
+    pub date: Date,
+    /// It concerns one row.
+    pub difference: RowDifference,
+    /// Whether other sessions see it.
+    pub is_shared: bool,
+    /// False if production's row has a generated key that is not known.
+    pub is_keyed: bool,
+    /// The `origin` of the shared rows that got it first.
+    pub origin: u64,
+}
+
+/// What is committed with a verdict, from the first difference of its session on.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Attachment {
+    pub differences: Vec<DatedDifference>,
+    /// The session's values after the request.
+    pub sequence_offset: u64,
+    pub is_incomplete: bool,
+    /// Whether no earlier request of the session has one.
+    pub is_first: bool,
+}
+
+impl Date {
+    /// Returns the time from which requests see the difference.
+    pub fn get_time(self) -> Timestamp {
+        let (Self::Commit(time) | Self::Request { response: time, .. }) = self;
+        time
+    }
+
+    pub fn find_position(self, history: &ChangeHistory) -> Position {
+        let (state, time) = match self {
+            Self::Commit(timestamp) => (timestamp, Timestamp::default()),
+            Self::Request { state, response } => (state, response),
+        };
+        Position { state: history.find_state(state), time }
+    }
+}
+
+/// Returns what the candidate wrote differently from the control in `round`, which ran on `state`. Other sessions
+/// see a column that the candidate has added, and the rest only if the request `has_passed`.
+pub(super) fn list_differences(
+    comparator: &Comparator,
+    history: &ChangeHistory,
+    (round, state): (&Round, State),
+    counterparts: &Counterparts,
+    has_passed: bool,
+) -> Vec<(Position, DatedDifference)> {
+    let (capture, mut differences) = (&round.production.capture, Vec::new());
+    let response = capture.header.timestamp;
+    let get_timestamp = |index| Some(history.get_transaction(index)?.timestamp);
+    let generated_values = LazyCell::new(|| list_generated_values(history, round, counterparts));
+    for mut difference in comparator.list_row_differences(round, &counterparts.keys) {
+        // The candidate's own row may refer to another by a value that is not that row's key.
+        if let RowDifference::Extra(change) = &mut difference {
+            for value in change.new_values.iter_mut().flatten() {
+                let pair = generated_values.iter().find(|pair| pair.0 == *value);
+                pair.inspect(|pair| value.clone_from(&pair.1));
+            }
+        }
+        let table = &get_change(&difference).table;
+        let writes_table = |pair: &&(usize, State)| {
+            round.control.effects[pair.0].as_rows().iter().any(|row| row.table.name == table.name)
+        };
+        let index = counterparts.pairs.iter().find(writes_table).map(|pair| pair.1);
+        let index = index.or(counterparts.own.indexes.first().copied());
+        let (position, date) = match index.zip(index.and_then(get_timestamp)) {
+            Some((index, timestamp)) => {
+                (Position { state: index + 1, ..Position::default() }, Date::Commit(timestamp))
+            }
+            None => {
+                let timestamp = state.checked_sub(1).and_then(get_timestamp);
+                let date = Date::Request {
+                    state: timestamp.unwrap_or(response - capture.latency),
+                    response,
+                };
+                (Position { state, time: response }, date)
+            }
+        };
+        for difference in split_difference(difference) {
+            let is_shared = has_passed
+                || matches!(&difference, RowDifference::Columns { indexes, .. }
+                    if indexes.iter().all(|pair| pair.0.is_none()));
+            let is_keyed = index.is_some()
+                || matches!(difference, RowDifference::Extra(_))
+                || !generates_key(get_change(&difference));
+            let dated = DatedDifference { date, difference, is_shared, is_keyed, origin: 0 };
+            differences.push((position, dated));
+        }
+    }
+    differences
+}
+
+pub(super) fn generates_key(change: &RowChange) -> bool {
+    change.operation == RowOperation::Insert
+        && change.table.columns.iter().any(|column| column.is_key && column.is_generated)
+}
+
+/// Whether a patch can express the change in `difference`.
+pub(super) fn is_expressible(difference: &RowDifference) -> bool {
+    !matches!(get_change(difference).operation, RowOperation::Truncate | RowOperation::Omitted)
+}
+
+impl Attachment {
+    /// The candidate may have written a secret of its environment to a row, so the result is encrypted.
+    pub fn encode(&self, context: &RunContext) -> Vec<u8> {
+        let bytes = postcard::to_stdvec(&(FORMAT_VERSION, self)).expect("a Vec takes every write");
+        context.host.key.encrypt_bytes(bytes)
+    }
+
+    /// Returns an incomplete attachment if `bytes` have another format.
+    pub fn decode(context: &RunContext, bytes: Vec<u8>) -> Self {
+        let decode = |bytes: Vec<u8>| match bytes.split_first()? {
+            (&FORMAT_VERSION, rest) => postcard::from_bytes(rest).ok(),
+            _ => None,
+        };
+        let attachment = context.host.key.decrypt_bytes(bytes).and_then(decode);
+        attachment.unwrap_or_else(Self::create_incomplete)
+    }
+
+    fn create_incomplete() -> Self {
+        Self { is_incomplete: true, ..Self::default() }
+    }
+}
+
+/// Returns how many of `requests` have a verdict, and their attachments. They have one slot. Another partition
+/// may still be executing them, as before a split or a rotation of the cookie.
+async fn fetch_committed(
+    context: &RunContext,
+    requests: &[RecordHeader],
+) -> Result<(usize, Vec<Attachment>), ReplayError> {
+    let (log, run) = (&context.host.log, &context.run);
+    let deadline = Instant::now() + run.spec.replay.max_lag;
+    loop {
+        let found = retry_call(async || log.find_outcomes(run.id, requests).await).await?;
+        if found.is_complete {
+            let attachments = found.attachments.into_iter();
+            let attachments = attachments.map(|(_, bytes)| Attachment::decode(context, bytes));
+            return Ok((found.verdicts.len(), attachments.collect()));
+        }
+        if Instant::now() >= deadline {
+            return Ok((0, vec![Attachment::create_incomplete()]));
+        }
+        sleep(COMMIT_POLL_INTERVAL).await;
+    }
+}
+
+/// Returns the attachments of `requests`, which are the earlier ones of a session in this run, in order.
+pub(super) async fn fetch_attachments(
+    context: &RunContext,
+    requests: &[RecordHeader],
+) -> Result<Vec<Attachment>, ReplayError> {
+    let Some((last, earlier)) = requests.split_last() else { return Ok(Vec::new()) };
+    let (verdict_count, last_attachments) = fetch_committed(context, &[*last]).await?;
+    let mut attachments = Vec::new();
+    if verdict_count == 0 || !last_attachments.is_empty() {
+        for chunk in earlier.chunk_by(|left, right| left.slot == right.slot) {
+            attachments.extend(fetch_committed(context, chunk).await?.1);
+        }
+    }
+    attachments.extend(last_attachments);
+    Ok(attachments)
+}

@@ -1,0 +1,220 @@
+//! Tells a service's scheduled jobs from its requests' late work: a job also runs without the request.
+//!
+//! Jobs are compared between the sides. One that differs fails the gate, and is no request's fault.
+
+use std::cell::RefCell;
+
+use foldhash::{HashMap, HashSet};
+use shadowtee_capture::Timestamp;
+use shadowtee_diff::{Effect, KeyMap};
+use shadowtee_verdict::Side;
+use tokio::sync::Mutex;
+
+use super::pair::Execution;
+use super::pool::AllowedHistory;
+use super::timer_effects::{Shape, TimerEffect, compute_shape};
+use super::unowned::count_uncompared_effect;
+use crate::ReplayError;
+use crate::context::RunContext;
+
+/// Further shapes are taken for requests' work.
+const MAX_SHAPE_COUNT: usize = 1 << 14;
+/// This many differences in a shape are each checked for a job that has work in their state.
+const CHECKED_DIFFERENCE_COUNT: u64 = 32;
+/// A job whose values differ between the sides this often in a row does not differ by chance.
+const MIN_UNEQUAL_COUNT: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct JobProfile {
+    /// For each shape of a job's effects, whether the sides' jobs differ in it.
+    jobs: RefCell<HashMap<Shape, bool>>,
+    /// How often each shape has occurred, with and without a counterpart.
+    occurrence_counts: RefCell<HashMap<(Shape, bool), u64>>,
+    /// The shapes in which the sides have differed with a request, but not on its state without it.
+    caused_shapes: RefCell<HashSet<Shape>>,
+    /// A store write of each shape that the jobs of both sides make alike.
+    sample_writes: RefCell<HashMap<Shape, Effect>>,
+    /// How often in a row each job has had other values on each side.
+    unequal_counts: RefCell<HashMap<Shape, u32>>,
+    observation_lock: Mutex<()>,
+}
+
+impl JobProfile {
+    pub fn has_shape(&self, shape: Shape) -> bool {
+        self.jobs.borrow().contains_key(&shape)
+    }
+
+    /// Whether `effect` equals a store write that both sides make without a request, such as a worker's lock.
+    /// With a period above `call_window`, such a job runs on only one side in most executions.
+    pub fn is_periodic_write(
+        &self,
+        context: &RunContext,
+        effect: &Effect,
+        time: Timestamp,
+    ) -> bool {
+        let samples = self.sample_writes.borrow();
+        let sample = effect.as_write().and_then(|_| samples.get(&compute_shape(effect)));
+        sample.is_some_and(|sample| {
+            let keys = &mut KeyMap::default();
+            context.comparator.pair_effects(keys, [effect, sample], time)
+        })
+    }
+
+    /// Removes the jobs' effects from `execution`. `observe` lets the timers of a spare pair fire on the
+    /// same branches, without a request.
+    pub async fn remove_job_effects(
+        &self,
+        context: &RunContext,
+        execution: &mut Execution,
+        observe: impl AsyncFn(AllowedHistory) -> Result<Execution, ReplayError>,
+    ) -> Result<(), ReplayError> {
+        if execution.timer_effects.iter().all(Vec::is_empty) {
+            return Ok(());
+        }
+        let guard = self.observation_lock.lock().await;
+        let observation = match self.is_observation_due(execution) {
+            true => Some(Box::pin(self.observe_jobs(context, observe)).await?),
+            false => None,
+        };
+        // The observation may have shown noise.
+        execution.pair_timer_effects(context);
+        let own_shapes =
+            observation.map(|it| self.list_own_shapes(execution, &it)).unwrap_or_default();
+        drop(guard);
+        let jobs = self.jobs.borrow();
+        let removed = execution.remove_timer_effects(|effect| match jobs.get(&effect.shape) {
+            // Before the response, an equal effect may be the request's own.
+            Some(_) if effect.is_paired => effect.is_late,
+            Some(&is_different) => is_different && !own_shapes.contains(&effect.shape),
+            None => false,
+        });
+        for (side, timer_effect, effect) in removed {
+            if timer_effect.is_paired {
+                self.unequal_counts.borrow_mut().remove(&timer_effect.shape);
+            } else {
+                count_uncompared_effect(context, side, &effect);
+            }
+        }
+        let control = execution.timer_effects[Side::Control as usize].iter();
+        execution.job_indexes =
+            control.filter(|it| jobs.contains_key(&it.shape)).map(|it| it.index).collect();
+        Ok(())
+    }
+
+    /// Returns the shapes in which the request of `execution` has caused a difference, as by queueing work for
+    /// a worker that also has other requests' work. `observation` is of its state, without it.
+    fn list_own_shapes(&self, execution: &Execution, observation: &Execution) -> HashSet<Shape> {
+        let (mut shapes, mut caused_shapes) =
+            (execution.list_unpaired_shapes(), self.caused_shapes.borrow_mut());
+        shapes.retain(|&shape| {
+            let [own_count, job_count] = [execution, observation].map(|it| {
+                let effects = it.timer_effects.iter().flatten();
+                effects.filter(|effect| effect.shape == shape && !effect.is_paired).count()
+            });
+            if job_count == 0 && caused_shapes.len() < MAX_SHAPE_COUNT {
+                caused_shapes.insert(shape);
+            }
+            own_count > job_count && caused_shapes.contains(&shape)
+        });
+        shapes
+    }
+
+    /// Removes the unpaired effects with `shapes`, whose difference no spare pair repeats. It is chance, unless
+    /// the job has other values on each side every time, as when it writes what the requests left in memory.
+    pub fn remove_unrepeated_effects(
+        &self,
+        context: &RunContext,
+        execution: &mut Execution,
+        shapes: &HashSet<Shape>,
+    ) {
+        let removed =
+            execution.remove_timer_effects(|it| !it.is_paired && shapes.contains(&it.shape));
+        for &shape in shapes {
+            let effects = Vec::from_iter(removed.iter().filter(|it| it.1.shape == shape));
+            if Side::ALL.iter().all(|side| effects.iter().any(|it| it.0 == *side)) {
+                let mut counts = self.unequal_counts.borrow_mut();
+                let count = counts.entry(shape).or_default();
+                *count += 1;
+                if *count >= MIN_UNEQUAL_COUNT {
+                    effects.iter().for_each(|(side, _, effect)| {
+                        count_uncompared_effect(context, *side, effect)
+                    });
+                }
+            }
+        }
+    }
+
+    /// Returns the shapes of jobs in which the sides of `execution` differ. Pollers that compete for work do
+    /// that by chance, but so does a job that handles a wrong row of the request.
+    pub fn list_unpaired_job_shapes(&self, execution: &Execution) -> HashSet<Shape> {
+        let mut shapes = execution.list_unpaired_shapes();
+        shapes.retain(|shape| self.jobs.borrow().contains_key(shape));
+        shapes
+    }
+
+    /// A job shows only on a state in which it has work, so each shape is checked at growing intervals. A
+    /// difference that both jobs and requests can cause is always checked.
+    fn is_observation_due(&self, execution: &Execution) -> bool {
+        let (jobs, mut counts) = (self.jobs.borrow(), self.occurrence_counts.borrow_mut());
+        let is_unexplained =
+            |effect: &&TimerEffect| !effect.is_paired || !jobs.contains_key(&effect.shape);
+        let effects = execution.timer_effects.iter().flatten().filter(is_unexplained);
+        let mut is_due = false;
+        for key @ (shape, is_paired) in
+            HashSet::from_iter(effects.map(|it| (it.shape, it.is_paired)))
+        {
+            is_due |= jobs.contains_key(&shape) && self.caused_shapes.borrow().contains(&shape);
+            if counts.len() < MAX_SHAPE_COUNT || counts.contains_key(&key) {
+                let count = counts.entry(key).or_default();
+                *count += 1;
+                is_due |= count.is_power_of_two() && count.ilog2().is_multiple_of(2);
+                is_due |= !is_paired && *count <= CHECKED_DIFFERENCE_COUNT;
+            }
+        }
+        is_due
+    }
+
+    async fn observe_jobs(
+        &self,
+        context: &RunContext,
+        observe: impl AsyncFn(AllowedHistory) -> Result<Execution, ReplayError>,
+    ) -> Result<Execution, ReplayError> {
+        let mut first = observe(AllowedHistory::Any).await?;
+        let mut different_shapes = first.list_unpaired_shapes();
+        if different_shapes.iter().any(|shape| self.jobs.borrow().get(shape) != Some(&true)) {
+            // Two processes of the control show which values of a job are noise.
+            let mut second = observe(AllowedHistory::Empty).await?;
+            let time = first.round.production.capture.header.timestamp;
+            for &shape in &different_shapes {
+                if let [Some(left), Some(right)] =
+                    [&first, &second].map(|it| find_control_effect(it, shape))
+                {
+                    let samples = [left, right].map(std::slice::from_ref);
+                    context.comparator.learn_from_startups(samples, time);
+                }
+            }
+            [&mut first, &mut second].into_iter().for_each(|it| it.pair_timer_effects(context));
+            different_shapes = &first.list_unpaired_shapes() & &second.list_unpaired_shapes();
+        }
+        let mut jobs = self.jobs.borrow_mut();
+        for TimerEffect { shape, .. } in first.timer_effects.iter().flatten() {
+            *jobs.entry(*shape).or_default() |= different_shapes.contains(shape);
+            let sample = find_control_effect(&first, *shape).filter(|it| it.as_write().is_some());
+            match sample.filter(|_| !jobs[shape]) {
+                Some(sample) => self.sample_writes.borrow_mut().insert(*shape, sample.clone()),
+                None => self.sample_writes.borrow_mut().remove(shape),
+            };
+        }
+        tracing::debug!(
+            "{} shapes of jobs are known, and {} differ now",
+            jobs.len(),
+            different_shapes.len()
+        );
+        Ok(first)
+    }
+}
+
+fn find_control_effect(execution: &Execution, shape: Shape) -> Option<&Effect> {
+    let effects = &execution.timer_effects[Side::Control as usize];
+    effects.iter().find(|it| it.shape == shape).map(|it| &execution.round.control.effects[it.index])
+}

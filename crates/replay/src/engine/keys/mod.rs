@@ -1,0 +1,279 @@
+//! The Redis keys that replayed requests have written, and which of their versions a request sees.
+//!
+//! Production's Redis has no change log. So a request gets the snapshot, the writes of its own session,
+//! and those of the partition's other requests that production had answered before it began.
+
+mod loader;
+#[cfg(test)]
+mod tests;
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use shadowtee_capture::{CaptureId, Timestamp};
+use shadowtee_redis::{Key, Value};
+use shadowtee_verdict::Side;
+use tokio::sync::watch;
+
+pub(super) use self::loader::KeyLoader;
+use crate::instance::store::redis::{KeyChange, KeyState};
+
+/// A request that trails further writes of a key sees its session's version, or the snapshot's.
+const MAX_VERSION_COUNT: usize = 32;
+/// A session's least recent keys beyond these are read like those of other sessions.
+const MAX_SESSION_KEY_COUNT: usize = 4096;
+/// More written keys, deleted ones included, need a new generation.
+const MAX_KEY_COUNT: usize = 1 << 20;
+
+/// The index of a store among the Redis stores, and one of its keys.
+pub(super) type StoreKey = (usize, Key);
+/// When production answered the request that wrote a version, and the version's sequence number.
+type VersionOrder = (Timestamp, u64);
+
+/// What one execution has left in a key.
+pub(super) struct Version {
+    order: VersionOrder,
+    state: KeyState,
+    /// Of two versions with equal numbers, the later one was derived from the earlier one.
+    lineage: u64,
+    has_successor: Cell<bool>,
+}
+
+/// How one side used Redis in one execution.
+#[derive(Default)]
+pub(super) struct KeyActivity {
+    /// It may also have other arguments of the commands.
+    accessed_keys: Vec<StoreKey>,
+    changes: Vec<(usize, KeyChange)>,
+}
+
+/// The last version of each key that a session has written, indexed by side.
+#[derive(Clone, Default)]
+pub(crate) struct SessionKeys(Rc<[HashMap<StoreKey, Rc<Version>>; 2]>);
+
+struct KeyVersions {
+    /// The key's state before its first version.
+    base: KeyState,
+    /// Sorted by their order.
+    versions: Vec<Rc<Version>>,
+}
+
+#[derive(Default)]
+struct SideLog {
+    keys: HashMap<StoreKey, KeyVersions>,
+    /// These two have the key of every retained version.
+    keys_by_sequence: BTreeMap<u64, StoreKey>,
+    keys_by_order: BTreeMap<VersionOrder, StoreKey>,
+}
+
+/// The versions that one partition has written on one generation.
+#[derive(Default)]
+pub(super) struct KeyLog {
+    sides: RefCell<[SideLog; 2]>,
+    next_sequence: Cell<u64>,
+    /// The requests that may still add versions, by when production answered them.
+    writers: watch::Sender<BTreeSet<(Timestamp, CaptureId)>>,
+}
+
+/// Later requests can wait for a request's versions until it drops this.
+pub(super) struct WriterGuard(Rc<KeyLog>, (Timestamp, CaptureId));
+
+/// The version of each key for all executions of one request.
+#[derive(Clone)]
+pub(super) struct KeyView {
+    log: Rc<KeyLog>,
+    /// When production received the request.
+    time: Timestamp,
+    /// The first sequence number that is not visible. The first use of the view sets it.
+    sequence_end: OnceCell<u64>,
+    session: SessionKeys,
+    /// No other session's version of these is visible.
+    private_keys: HashSet<StoreKey>,
+}
+
+impl KeyActivity {
+    pub fn append(&mut self, later: Self) {
+        self.accessed_keys.extend(later.accessed_keys);
+        self.changes.extend(later.changes);
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.changes.is_empty()
+    }
+
+    pub fn has_access(&self) -> bool {
+        !self.accessed_keys.is_empty()
+    }
+}
+
+impl Version {
+    /// Whether a session whose last version is `own` may see this one instead. A collection that was
+    /// written without knowledge of `own` would lack the session's elements.
+    fn supersedes(&self, own: &Self) -> bool {
+        let is_scalar = self.state.as_ref().is_none_or(|it| matches!(it.value, Value::String(_)));
+        self.order > own.order && (is_scalar || self.lineage == own.lineage)
+    }
+}
+
+impl SideLog {
+    fn add_version(&mut self, key: &StoreKey, old_state: &KeyState, version: Rc<Version>) {
+        self.keys_by_sequence.insert(version.order.1, key.clone());
+        self.keys_by_order.insert(version.order, key.clone());
+        let create = || KeyVersions { base: old_state.clone(), versions: Vec::new() };
+        let versions = &mut self.keys.entry(key.clone()).or_insert_with(create).versions;
+        versions.insert(versions.partition_point(|other| other.order < version.order), version);
+        if versions.len() > MAX_VERSION_COUNT {
+            let order = versions.remove(0).order;
+            self.keys_by_sequence.remove(&order.1);
+            self.keys_by_order.remove(&order);
+        }
+    }
+}
+
+impl KeyLog {
+    /// Announces the request `id`, which production answered at `time`.
+    pub fn register_writer(self: &Rc<Self>, time: Timestamp, id: CaptureId) -> WriterGuard {
+        self.writers.send_modify(|writers| _ = writers.insert((time, id)));
+        WriterGuard(self.clone(), (time, id))
+    }
+
+    /// Returns the view of a request of `session` that production received at `time`.
+    pub fn create_view(self: &Rc<Self>, session: &SessionKeys, time: Timestamp) -> KeyView {
+        KeyView {
+            log: self.clone(),
+            time,
+            sequence_end: OnceCell::new(),
+            session: session.clone(),
+            private_keys: HashSet::default(),
+        }
+    }
+
+    pub fn is_over_quota(&self) -> bool {
+        self.sides.borrow().iter().any(|side| side.keys.len() > MAX_KEY_COUNT)
+    }
+}
+
+impl Drop for WriterGuard {
+    fn drop(&mut self) {
+        self.0.writers.send_modify(|writers| _ = writers.remove(&self.1));
+    }
+}
+
+impl KeyView {
+    fn get_sequence_end(&self) -> u64 {
+        *self.sequence_end.get_or_init(|| self.log.next_sequence.get())
+    }
+
+    /// Returns the visible version of `key`, or `None` if `side` has it as its services started with it.
+    fn find_version(&self, side: Side, key: &StoreKey) -> Option<Rc<Version>> {
+        let (sides, own) = (self.log.sides.borrow(), self.session.0[side as usize].get(key));
+        let is_visible =
+            |it: &&Rc<Version>| it.order.0 < self.time && it.order.1 < self.get_sequence_end();
+        let shared = sides[side as usize].keys.get(key);
+        let shared = shared.and_then(|found| found.versions.iter().rfind(is_visible));
+        let shared = shared.filter(|shared| {
+            !self.private_keys.contains(key) && own.is_none_or(|own| shared.supersedes(own))
+        });
+        shared.or(own).cloned()
+    }
+
+    /// Returns `None` for a key that `side` has never written.
+    fn find_state(&self, side: Side, key: &StoreKey) -> Option<KeyState> {
+        let base = self.log.sides.borrow()[side as usize].keys.get(key)?.base.clone();
+        Some(self.find_version(side, key).map_or(base, |version| version.state.clone()))
+    }
+
+    /// Lists the keys whose version may not be their last one, and those that have got a version from
+    /// `sequence_start` on.
+    fn list_recent_keys(&self, side: Side, sequence_start: u64) -> Vec<StoreKey> {
+        let log = &self.log.sides.borrow()[side as usize];
+        let added = log.keys_by_sequence.range(sequence_start.min(self.get_sequence_end())..);
+        let later = log.keys_by_order.range((self.time, 0)..).map(|(_, key)| key);
+        let own = self.session.0[side as usize].keys().chain(&self.private_keys);
+        added.map(|(_, key)| key).chain(later).chain(own).cloned().collect()
+    }
+
+    fn is_last_version(&self, side: Side, key: &StoreKey, version: Option<&Rc<Version>>) -> bool {
+        let log = &self.log.sides.borrow()[side as usize];
+        let last = log.keys.get(key).and_then(|found| found.versions.last());
+        last.map(|it| it.order) == version.map(|it| it.order)
+    }
+
+    /// Returns this view with the versions that earlier requests have added meanwhile. It waits up to
+    /// `timeout` for those that are in progress.
+    pub async fn wait_for_update(&self, timeout: Duration) -> Self {
+        let mut writers = self.log.writers.subscribe();
+        let wait = writers.wait_for(|it| it.first().is_none_or(|first| first.0 >= self.time));
+        drop(tokio::time::timeout(timeout, wait).await);
+        Self { sequence_end: self.log.next_sequence.get().into(), ..self.clone() }
+    }
+
+    /// Returns this view without other sessions' versions of those accessed keys that `is_selected`
+    /// accepts. It gets their states, indexed by side.
+    pub fn hide_shared_versions(
+        &self,
+        activities: &[KeyActivity; 2],
+        is_selected: impl Fn([Option<KeyState>; 2]) -> bool,
+    ) -> Self {
+        let get_states = |key| [Side::Candidate, Side::Control].map(|it| self.find_state(it, key));
+        let keys = activities.iter().flat_map(|activity| &activity.accessed_keys);
+        let mut view = self.clone();
+        view.private_keys.extend(keys.filter(|key| is_selected(get_states(key))).cloned());
+        view
+    }
+
+    /// Returns both states of each key in `activities` that has another state in `other`.
+    pub fn list_differences(
+        &self,
+        other: &Self,
+        activities: &[KeyActivity; 2],
+    ) -> Vec<[KeyState; 2]> {
+        let sides = Side::ALL.iter().zip(activities);
+        let keys =
+            sides.flat_map(|(&side, it)| it.accessed_keys.iter().map(move |key| (side, key)));
+        keys.filter_map(|(side, key)| {
+            Some([self.find_state(side, key)?, other.find_state(side, key)?])
+        })
+        .filter(|[own, other]| own != other)
+        .collect()
+    }
+
+    /// Adds the changes of an execution on this view to the log, and returns the session's keys after it.
+    /// Production answered its request at `time`.
+    pub fn add_changes(&self, activities: &[KeyActivity; 2], time: Timestamp) -> SessionKeys {
+        let mut session = self.session.clone();
+        for (&side, activity) in Side::ALL.iter().zip(activities) {
+            for (store_index, KeyChange { key, old_state, new_state }) in &activity.changes {
+                let key = (*store_index, key.clone());
+                let predecessor = self.find_version(side, &key);
+                let sequence = self.log.next_sequence.replace(self.log.next_sequence.get() + 1);
+                let version = Rc::new(Version {
+                    order: (time, sequence),
+                    state: new_state.clone(),
+                    lineage: predecessor
+                        .filter(|predecessor| !predecessor.has_successor.replace(true))
+                        .map_or(sequence, |predecessor| predecessor.lineage),
+                    has_successor: Cell::new(false),
+                });
+                let log = &mut self.log.sides.borrow_mut()[side as usize];
+                log.add_version(&key, old_state, version.clone());
+                Rc::make_mut(&mut session.0)[side as usize].insert(key, version);
+            }
+            session.remove_oldest_keys(side);
+        }
+        session
+    }
+}
+
+impl SessionKeys {
+    fn remove_oldest_keys(&mut self, side: Side) {
+        let keys = &self.0[side as usize];
+        let Some(last_index) = keys.len().checked_sub(MAX_SESSION_KEY_COUNT + 1) else { return };
+        let mut orders = Vec::from_iter(keys.values().map(|version| version.order));
+        let last_order = *orders.select_nth_unstable(last_index).1;
+        Rc::make_mut(&mut self.0)[side as usize].retain(|_, version| version.order > last_order);
+    }
+}

@@ -1,0 +1,105 @@
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use shadowtee_redis::Entry;
+
+use super::loader::LoadedKeys;
+use super::*;
+
+fn create_key(index: u8) -> StoreKey {
+    (0, Key { database_index: 0, name: vec![index].into() })
+}
+
+fn create_state(value: Value) -> KeyState {
+    Some(Arc::new(Entry { value, expires_at_ms: None }))
+}
+
+fn create_text(text: &str) -> KeyState {
+    create_state(Value::String(text.to_owned().into()))
+}
+
+fn create_list(letters: &str) -> KeyState {
+    create_state(Value::List(letters.bytes().map(|letter| vec![letter].into()).collect()))
+}
+
+/// Returns an execution in which only the candidate changes the key `index`.
+fn create_change(index: u8, old_state: KeyState, new_state: KeyState) -> [KeyActivity; 2] {
+    let key = create_key(index);
+    let changes = vec![(0, KeyChange { key: key.1.clone(), old_state, new_state })];
+    [KeyActivity { accessed_keys: vec![key], changes }, KeyActivity::default()]
+}
+
+fn write_key(view: &KeyView, end: u64, state: KeyState) -> SessionKeys {
+    view.add_changes(&create_change(0, None, state), Timestamp(end))
+}
+
+fn read_key(view: &KeyView) -> KeyState {
+    view.find_state(Side::Candidate, &create_key(0)).flatten()
+}
+
+#[test]
+fn a_request_sees_what_was_answered_before_it_began_and_no_later_addition() {
+    let (log, empty) = (Rc::new(KeyLog::default()), SessionKeys::default());
+    let view_at = |session, time| log.create_view(session, Timestamp(time));
+    let own = write_key(&view_at(&empty, 1), 10, create_text("own"));
+    assert_eq!(read_key(&view_at(&empty, 5)), None);
+    assert_eq!(read_key(&view_at(&own, 5)), create_text("own"));
+    let view = view_at(&own, 30);
+    assert_eq!(read_key(&view), create_text("own"));
+    write_key(&view_at(&empty, 1), 20, None);
+    assert_eq!(read_key(&view), create_text("own"));
+    assert_eq!(read_key(&view_at(&own, 30)), None);
+    let private = view_at(&own, 30).hide_shared_versions(&create_change(0, None, None), |_| true);
+    assert_eq!(read_key(&private), create_text("own"));
+}
+
+#[test]
+fn a_session_keeps_its_elements_unless_a_later_write_has_seen_them() {
+    let (log, empty) = (Rc::new(KeyLog::default()), SessionKeys::default());
+    let view_at = |session, time| log.create_view(session, Timestamp(time));
+    let first = write_key(&view_at(&empty, 1), 10, create_list("a"));
+    let second = write_key(&view_at(&empty, 11), 20, create_list("ab"));
+    assert_eq!(read_key(&view_at(&first, 21)), create_list("ab"));
+    write_key(&view_at(&empty, 12), 30, create_list("ac"));
+    assert_eq!(read_key(&view_at(&second, 31)), create_list("ab"));
+    assert_eq!(read_key(&view_at(&empty, 31)), create_list("ac"));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn each_executor_has_exactly_the_keys_of_its_view(
+        steps in prop::collection::vec((0..3usize, 0..3usize, 0..2u8, 0..40u64, 0..8u8), 0..200),
+    ) {
+        let log = Rc::new(KeyLog::default());
+        let mut sessions: [SessionKeys; 3] = Default::default();
+        let mut executors: [(LoadedKeys, HashMap<StoreKey, KeyState>); 3] = Default::default();
+        let base = create_text("base");
+        for (step, (executor, session, index, delay, action)) in steps.into_iter().enumerate() {
+            let (time, (loader, copy)) = (step as u64 + delay, &mut executors[executor]);
+            let mut view = log.create_view(&sessions[session], Timestamp(time));
+            if action == 0 {
+                view = view.hide_shared_versions(&create_change(index, None, None), |_| true);
+            }
+            let get_state =
+                |key: &StoreKey| Ok::<_, Infallible>(copy.get(key).unwrap_or(&base).clone());
+            let Ok(writes) = loader.plan_writes((Side::Candidate, &view), get_state);
+            copy.extend(writes);
+            for key in [0, 1].map(create_key) {
+                let expected = view.find_state(Side::Candidate, &key).unwrap_or(base.clone());
+                prop_assert_eq!(copy.get(&key).unwrap_or(&base), &expected);
+            }
+            let new_state = create_list(&step.to_string()).filter(|_| action != 1);
+            let old_state = copy.insert(create_key(index), new_state.clone());
+            let activities = create_change(index, old_state.unwrap_or(base.clone()), new_state);
+            loader.add_activity(&activities[0]);
+            // The other executions are repetitions, whose writes are discarded.
+            if action < 6 {
+                sessions[session] = view.add_changes(&activities, Timestamp(time + 1));
+            }
+        }
+    }
+}

@@ -1,0 +1,292 @@
+//! The branch engine, which executes every request on a private branch of production's state.
+//!
+//! For each `request`, the `search` chooses the state of `production` that it most likely saw. The
+//! session's `pair` of executors from the `pool` executes it there, with the session's `patch`, and the
+//! `timeline` lets its call window pass in virtual time. The state is accepted if the control reproduces
+//! production's response, calls and `commits`. The rounds on that state decide the verdict, and nothing
+//! overrules them.
+
+mod alternatives;
+mod commits;
+mod costs;
+mod difference_feed;
+mod differences;
+mod executor;
+mod fallback;
+#[cfg(test)]
+mod fixtures;
+mod jobs;
+mod keys;
+mod lookahead;
+mod open_windows;
+mod own_identifiers;
+mod pair;
+mod patch;
+mod pending;
+mod pollers;
+mod pool;
+mod process_choice;
+mod production;
+mod races;
+mod request;
+mod restoration;
+mod search;
+mod servers;
+mod session;
+mod shared_rows;
+mod spares;
+mod timeline;
+mod timer_effects;
+mod turns;
+mod unowned;
+mod window;
+mod words;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use futures::future::try_join_all;
+use shadowtee_capture::{DropReason, Timestamp};
+use shadowtee_cluster::{Generation, PartitionStatus};
+use shadowtee_diff::{Effect, Reexecution};
+use shadowtee_verdict::{Comparison, RequestCost, Side, Stage};
+use tokio::sync::{Mutex, OwnedMutexGuard};
+
+use self::commits::UpdatedColumns;
+use self::costs::CostProfile;
+use self::difference_feed::DifferenceFeed;
+pub(crate) use self::fallback::Fallback;
+use self::fallback::{Fallbacks, StateSource, start_pool};
+use self::jobs::JobProfile;
+use self::keys::KeyLog;
+pub(crate) use self::lookahead::Lookahead;
+use self::patch::TableId;
+pub(crate) use self::pending::{PendingGuard, PendingRequests};
+use self::pool::ExecutorPool;
+use self::production::ProductionState;
+use self::races::RaceChecks;
+pub(crate) use self::request::RowDependence;
+pub(crate) use self::servers::StateServers;
+pub(crate) use self::session::SessionMemory;
+use self::shared_rows::SharedRows;
+use self::window::RouteTiming;
+use crate::ReplayError;
+use crate::context::RunContext;
+use crate::gaps::Continuity;
+use crate::partition::ComparedRequest;
+use crate::routes::RouteKey;
+use crate::session::Session;
+use crate::subject::Subject;
+
+/// A request's comparison, or why it was not executed.
+pub(crate) type RequestResult = Result<Box<ComparedRequest>, DropReason>;
+
+/// The executors of one partition on one generation.
+pub(crate) struct Engine {
+    context: Rc<RunContext>,
+    pool: ExecutorPool,
+    production: ProductionState,
+    jobs: JobProfile,
+    costs: RefCell<CostProfile>,
+    /// Whether each route's first search for a state has started. It holds the lock.
+    first_searches: RefCell<HashMap<RouteKey, Arc<Mutex<bool>>>>,
+    timings: RefCell<HashMap<RouteKey, RouteTiming>>,
+    fallbacks: Fallbacks,
+    shared_rows: RefCell<SharedRows>,
+    difference_feed: Option<Rc<DifferenceFeed>>,
+    updated_columns: RefCell<HashMap<RouteKey, UpdatedColumns>>,
+    /// The tables that each route has read. A route has an entry once its first request has started.
+    read_tables: RefCell<HashMap<RouteKey, Vec<TableId>>>,
+    /// Those first requests, which show whether their routes patch rows.
+    first_requests: PendingRequests,
+    /// Whether a session's earlier requests have been seen to matter to a process.
+    has_sessions_in_memory: Cell<bool>,
+    keys: Rc<KeyLog>,
+    races: Rc<RaceChecks>,
+    /// The result of the last `collect_statistics`.
+    pub is_over_quota: Cell<bool>,
+}
+
+impl Engine {
+    /// Starts the executors for the requests that production answered after `cursor`.
+    pub async fn start(
+        context: Rc<RunContext>,
+        generation: Option<&Generation>,
+        cursor: Timestamp,
+    ) -> Result<Self, ReplayError> {
+        Self::start_on_source(context, generation, cursor, StateSource::default()).await
+    }
+
+    /// Like [`Self::start`], but each session sees only the generation's rows and its own writes.
+    pub async fn start_on_snapshot(
+        context: Rc<RunContext>,
+        generation: Option<&Generation>,
+        cursor: Timestamp,
+    ) -> Result<Self, ReplayError> {
+        let source = StateSource { is_fixed: true, ..StateSource::default() };
+        Self::start_on_source(context, generation, cursor, source).await
+    }
+
+    async fn start_on_source(
+        context: Rc<RunContext>,
+        generation: Option<&Generation>,
+        cursor: Timestamp,
+        source: StateSource,
+    ) -> Result<Self, ReplayError> {
+        let mut production = ProductionState::open(&context, generation, cursor, source).await?;
+        let pool = start_pool(&context, &mut production, cursor).await?;
+        let shared_rows = SharedRows::new(rand::random());
+        Ok(Self {
+            difference_feed: DifferenceFeed::start(
+                &context,
+                &production,
+                cursor,
+                shared_rows.origin,
+            ),
+            context,
+            pool,
+            production,
+            keys: Rc::default(),
+            races: Rc::default(),
+            jobs: JobProfile::default(),
+            costs: RefCell::default(),
+            first_searches: RefCell::default(),
+            timings: RefCell::default(),
+            fallbacks: Fallbacks::default(),
+            shared_rows: RefCell::new(shared_rows),
+            updated_columns: RefCell::default(),
+            read_tables: RefCell::default(),
+            first_requests: PendingRequests::default(),
+            has_sessions_in_memory: Cell::new(false),
+            is_over_quota: Cell::new(false),
+        })
+    }
+
+    /// Returns the comparison of `subject`, which is the next request of `session`. It may call `release` before,
+    /// once the session can continue.
+    pub async fn replay_request(
+        &self,
+        (subject, session): (&Subject, &Session),
+        continuity: Continuity,
+        release: Option<&dyn Fn()>,
+    ) -> Result<RequestResult, ReplayError> {
+        let (context, capture) = (&self.context, &subject.production.capture);
+        let discontinuity = session.check_continuity(continuity, capture.latency);
+        if let Some(result) = session.early_results.borrow_mut().remove(&capture.header.id) {
+            return Ok(result);
+        }
+        let conclude = |rounds| self.conclude_request((subject, session), rounds);
+        let execute = async |engine: &Self, memory: &RefCell<SessionMemory>| {
+            engine.decide_request((subject, memory), discontinuity, conclude, release).await
+        };
+        let Some(compared) = self.execute_with_fallback(subject, &session.memory, execute).await?
+        else {
+            return Ok(Err(DropReason::Unreplayable));
+        };
+        let captures = subject.production.calls.iter().chain([capture]);
+        captures.for_each(|capture| context.count_cleared_fields(capture));
+        Ok(Ok(compared))
+    }
+
+    fn conclude_request(
+        &self,
+        (subject, session): (&Subject, &Session),
+        (rounds, cost): (Reexecution, RequestCost),
+    ) -> Box<ComparedRequest> {
+        let (context, capture) = (&self.context, &subject.production.capture);
+        tracing::debug!(
+            "request {} had {}",
+            capture.header.id,
+            context.scrub_text(&rounds.to_string())
+        );
+        let sides = Side::ALL.iter().zip(rounds.get_deciding_round().list_observations());
+        let refusals = sides.flat_map(|(&side, observation)| {
+            observation
+                .effects
+                .iter()
+                .filter_map(Effect::as_refusal)
+                .map(move |it| (side, it.into()))
+        });
+        let refusals = refusals.collect();
+        let causes = &mut session.identifiers.borrow_mut();
+        let is_followed = self.production.is_followed_at(subject.get_end());
+        let stage = if is_followed { Stage::PointInTime } else { Stage::Session };
+        let mut comparison = Comparison { stage, ..rounds.finish(&context.comparator, causes) };
+        comparison.set_cost(cost);
+        Box::new(ComparedRequest { comparison, refusals, attachment: None })
+    }
+
+    /// Waits for the first search on `route`. Only the caller that makes it gets a guard.
+    async fn lock_first_search(&self, route: RouteKey) -> Option<OwnedMutexGuard<bool>> {
+        let lock = self.first_searches.borrow_mut().entry(route).or_default().clone();
+        let mut has_started = lock.lock_owned().await;
+        (!std::mem::replace(&mut *has_started, true)).then_some(has_started)
+    }
+
+    /// Executes a later request of `session` now, unless it has been. `replay_request` returns its result.
+    pub async fn replay_early(
+        &self,
+        subject: &Subject,
+        session: &Session,
+    ) -> Result<(), ReplayError> {
+        let id = subject.production.capture.header.id;
+        let result = self.replay_request((subject, session), Continuity::default(), None).await?;
+        session.early_results.borrow_mut().insert(id, result);
+        Ok(())
+    }
+
+    /// Sets what `status` says about the databases.
+    pub fn update_status(&self, status: &mut PartitionStatus) {
+        self.production.update_status(status);
+    }
+
+    /// Stores the services' output, and releases the states that the requests after `cursor` do not need.
+    /// Call it several times a second. `has_requests` tells whether the partition has further ones to execute.
+    pub fn run_maintenance(&self, cursor: Timestamp, has_requests: bool) {
+        for engine in self.list_engines() {
+            let is_blocked = engine.difference_feed.as_ref().is_some_and(|it| it.is_awaited());
+            engine.pool.close_abandoned_windows(has_requests, is_blocked);
+        }
+        let cursor = self.races.limit_cursor(cursor);
+        self.list_engines().for_each(|engine| engine.production.advance_horizon(cursor));
+        for pair in self.list_engines().flat_map(|engine| engine.pool.list_pairs()) {
+            pair.executors.iter().for_each(|executor| executor.instance.run_maintenance());
+        }
+    }
+
+    /// Lets the work happen that the requests until `time`, which are the last ones, have scheduled for later.
+    pub async fn drain_timers(&self, time: Timestamp) -> Result<(), ReplayError> {
+        for engine in self.list_engines() {
+            engine.pool.drain_timers(time, |shape| engine.jobs.has_shape(shape)).await?;
+        }
+        Ok(())
+    }
+
+    /// Adds what the sandboxes and servers have counted to the summary. Success also proves that they work.
+    pub async fn collect_statistics(&self) -> Result<(), ReplayError> {
+        let servers = self.list_engines().map(|engine| engine.production.collect_statistics());
+        let is_over_quota = try_join_all(servers).await?.contains(&true);
+        let pairs = Vec::from_iter(self.list_engines().flat_map(|it| it.pool.list_pairs()));
+        let executors = pairs.iter().flat_map(|pair| &pair.executors);
+        try_join_all(executors.clone().map(|it| it.instance.collect_statistics())).await?;
+        let has_full_store = executors.into_iter().any(|it| it.instance.stores.is_over_quota());
+        self.is_over_quota.set(is_over_quota || has_full_store || self.keys.is_over_quota());
+        self.list_engines().for_each(|engine| engine.pool.stop_idle_pairs());
+        Ok(())
+    }
+
+    /// Confirms that the servers work, and counts the sandboxes' uncompared traffic, which no later attempt
+    /// repeats for the requests whose verdicts are committed.
+    pub async fn prepare_commit(&self) -> Result<(), ReplayError> {
+        try_join_all(
+            self.list_engines()
+                .map(|engine| engine.production.confirm_health(production::MAX_PROBE_AGE)),
+        )
+        .await?;
+        let pairs = Vec::from_iter(self.list_engines().flat_map(|it| it.pool.list_pairs()));
+        let executors = pairs.iter().flat_map(|pair| &pair.executors);
+        try_join_all(executors.map(|it| it.instance.prepare_commit())).await.map(drop)
+    }
+}

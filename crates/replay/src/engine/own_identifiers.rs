@@ -1,0 +1,201 @@
+//! The identifiers that the sides generate and that production's rows lack. It does no I/O.
+//!
+//! Production's rows give a later request most identifiers. The others live in a process's memory or in a signed
+//! cookie, or are stored as a hash, so a later request needs each side's own value.
+
+use foldhash::HashSet;
+use shadowtee_capture::{ColumnValue, RowChange, RowOperation};
+use shadowtee_diff::{Comparator, Round, SessionIdentifiers};
+use shadowtee_state::{Assignment, ChangeHistory, PatchOperation};
+
+use super::commits::Counterparts;
+use super::words::list_texts;
+
+/// A shorter identifier is a part of other values by chance.
+const MIN_SUBSTRING_LENGTH: usize = 8;
+
+/// The values that the sides derived from their own identifiers, in the rows that one request wrote.
+#[derive(Clone, Default)]
+pub(super) struct DerivedValues {
+    /// Production's form of those identifiers.
+    pub identifiers: Vec<String>,
+    /// Indexed by side. They put the side's values into production's rows.
+    pub operations: [Vec<PatchOperation>; 2],
+    /// The keys among the values, as production and the control have them.
+    pub keys: Vec<(String, String)>,
+}
+
+/// One column of `row`, which is production's.
+struct DerivedColumn<'a> {
+    row: &'a RowChange,
+    index: usize,
+    /// Indexed by side.
+    values: [&'a ColumnValue; 2],
+}
+
+/// Whether the control's response has only production's values, which spares most requests a comparison.
+fn has_equal_response(round: &Round) -> bool {
+    let production = round.production.capture.exchange.outcome.response();
+    production.zip(round.control.outcome.response()).is_none_or(|(production, control)| {
+        let has_header = |header| control.headers.iter().any(|other| other == header);
+        production.body == control.body
+            && production.headers.iter().all(|header| header.0 == "date" || has_header(header))
+    })
+}
+
+fn find_value<'a>(
+    values: &'a [ColumnValue],
+    row: &RowChange,
+    name: &str,
+) -> Option<&'a ColumnValue> {
+    values.get(row.table.columns.iter().position(|column| column.name == name)?)
+}
+
+fn has_same_target(left: &RowChange, right: &RowChange) -> bool {
+    (&left.table.schema, &left.table.name, left.operation)
+        == (&right.table.schema, &right.table.name, right.operation)
+}
+
+/// Lists the written columns of `logged` in which production, `control` and `candidate` all differ.
+fn list_random_columns<'a>(
+    logged: &'a RowChange,
+    [candidate, control]: [&'a RowChange; 2],
+) -> impl Iterator<Item = DerivedColumn<'a>> {
+    logged.table.columns.iter().enumerate().filter_map(move |(index, column)| {
+        let [candidate, control] =
+            [candidate, control].map(|row| find_value(&row.new_values, row, &column.name));
+        let (value, values) = (&logged.new_values[index], [candidate?, control?]);
+        let is_random = logged.old_values.get(index) != Some(value)
+            && value != values[1]
+            && values[0] != values[1];
+        (is_random && !column.is_foreign_key && !column.type_name.starts_with("time"))
+            .then_some(DerivedColumn { row: logged, index, values })
+    })
+}
+
+/// Lists the rows of production's counterparts of the control's transactions.
+fn list_logged_rows<'a>(
+    history: &'a ChangeHistory,
+    counterparts: &Counterparts,
+) -> Vec<&'a RowChange> {
+    let transactions = counterparts.pairs.iter().filter_map(|pair| history.get_transaction(pair.1));
+    transactions.flat_map(|it| &it.changes).map(|change| &change.row).collect()
+}
+
+/// Returns the values that the candidate generated for production's rows, each with production's.
+pub(super) fn list_generated_values(
+    history: &ChangeHistory,
+    round: &Round,
+    counterparts: &Counterparts,
+) -> Vec<(String, String)> {
+    let columns =
+        pair_random_columns(round, &list_logged_rows(history, counterparts), &counterparts.keys);
+    let pairs = columns
+        .iter()
+        .filter_map(|it| it.values[0].clone().zip(it.row.new_values[it.index].clone()));
+    pairs.filter(|pair| pair.0.len() >= MIN_SUBSTRING_LENGTH).collect()
+}
+
+fn pair_random_columns<'a>(
+    round: &'a Round,
+    logged_rows: &[&'a RowChange],
+    keys: &[(String, String)],
+) -> Vec<DerivedColumn<'a>> {
+    let (mut columns, mut paired_rows) = (Vec::new(), Vec::<&RowChange>::new());
+    for control in round.control.list_rows().filter(|it| it.operation != RowOperation::Delete) {
+        let has_same_key = |logged: &&&RowChange| {
+            let values = logged.table.columns.iter().zip(&logged.new_values);
+            values.filter(|(column, _)| column.is_key).all(|(column, value)| {
+                let own = find_value(&control.new_values, control, &column.name);
+                let pair = value.clone().zip(own.cloned().flatten());
+                own == Some(value) || pair.is_some_and(|pair| keys.contains(&pair))
+            })
+        };
+        let logged =
+            logged_rows.iter().filter(|it| has_same_target(it, control)).find(has_same_key);
+        let ordinal = paired_rows.iter().filter(|it| has_same_target(it, control)).count();
+        let candidate =
+            round.candidate.list_rows().filter(|it| has_same_target(it, control)).nth(ordinal);
+        paired_rows.push(control);
+        if let Some((logged, candidate)) = logged.zip(candidate) {
+            columns.extend(list_random_columns(logged, [candidate, control]));
+        }
+    }
+    columns
+}
+
+fn find_derived_values(
+    round: &Round,
+    logged_rows: &[&RowChange],
+    keys: &[(String, String)],
+) -> DerivedValues {
+    let (texts, mut columns) =
+        (list_texts(&round.production), pair_random_columns(round, logged_rows, keys));
+    // The client knows these values, and returns production's.
+    columns.retain(|DerivedColumn { row, index, .. }| {
+        let value = row.new_values[*index].as_deref();
+        value.is_some_and(|value| !texts.iter().any(|text| text.contains(value)))
+    });
+    // Other rows may refer to a key, so it is replaced only if nothing else in its row can be the derived value.
+    let is_key = |column: &DerivedColumn| column.row.table.columns[column.index].is_key;
+    let other_rows = Vec::from_iter(columns.iter().filter(|it| !is_key(it)).map(|it| it.row));
+    let is_referenced = |column: &DerivedColumn| {
+        let mut rows = logged_rows.iter().filter(|row| row.table != column.row.table);
+        rows.any(|row| row.new_values.contains(&column.row.new_values[column.index]))
+    };
+    columns.retain(|column| {
+        !is_key(column)
+            || other_rows.is_empty()
+            || !is_referenced(column)
+                && !other_rows.iter().any(|&row| std::ptr::eq(row, column.row))
+    });
+    let mut derived = DerivedValues::default();
+    for column @ DerivedColumn { row, index, values } in &columns {
+        let expected = &row.new_values[*index];
+        derived.keys.extend(expected.clone().zip(values[1].clone()).filter(|_| is_key(column)));
+        for (operations, &value) in derived.operations.iter_mut().zip(values) {
+            let assignment =
+                Assignment::Replace { expected: expected.clone(), value: value.clone() };
+            operations.push(PatchOperation::Update {
+                table: row.table.clone(),
+                old_values: row.new_values.clone(),
+                assignments: vec![(*index, assignment)],
+            });
+        }
+    }
+    derived
+}
+
+/// Returns the session's identifiers after `round`, whose control has reproduced production, or `None` if
+/// production's rows have every new one.
+pub(super) fn learn_own_identifiers(
+    comparator: &Comparator,
+    history: &ChangeHistory,
+    round: &Round,
+    counterparts: &Counterparts,
+) -> Option<(SessionIdentifiers, DerivedValues)> {
+    if has_equal_response(round) {
+        return None;
+    }
+    let rows = list_logged_rows(history, counterparts);
+    let is_stored = |identifier: &str| {
+        rows.iter().flat_map(|row| &row.new_values).flatten().any(|value| {
+            value == identifier
+                || (identifier.len() >= MIN_SUBSTRING_LENGTH && value.contains(identifier))
+        })
+    };
+    let known = HashSet::from_iter(round.identifiers.messages.list_production_values());
+    let (mut learned, mut identifiers) = (comparator.learn_identifiers(round), Vec::new());
+    learned.messages.retain_mappings(|identifier| {
+        let is_new =
+            !known.contains(identifier) && !identifier.is_empty() && !is_stored(identifier);
+        identifiers.extend(is_new.then(|| identifier.to_owned()));
+        is_new || known.contains(identifier)
+    });
+    (!identifiers.is_empty()).then(|| {
+        (
+            learned,
+            DerivedValues { identifiers, ..find_derived_values(round, &rows, &counterparts.keys) },
+        )
+    })
+}

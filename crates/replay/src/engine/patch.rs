@@ -1,0 +1,207 @@
+//! What a side has written that production's rows lack. It does no I/O.
+
+mod row;
+mod row_history;
+#[cfg(test)]
+mod tests;
+
+use std::hash::BuildHasher;
+
+use foldhash::HashMap;
+use foldhash::quality::FixedState;
+use shadowtee_capture::{RowChange, RowOperation, TableSchema, Timestamp};
+use shadowtee_diff::RowDifference;
+use shadowtee_state::{PatchOperation, State};
+
+use self::row::RowPatch;
+pub(super) use self::row::{get_row_values, has_key};
+use self::row_history::RowHistory;
+
+/// A hash of a row's table and key. Without a key, it covers all values.
+pub(super) type RowId = u64;
+/// A hash of a table's schema and name.
+pub(super) type TableId = u64;
+
+/// The first execution that sees a difference.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Position {
+    pub state: State,
+    /// Orders the requests on one state by their responses. It is zero for a difference from the
+    /// transaction that leads to `state`.
+    pub time: Timestamp,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Patch {
+    rows: HashMap<RowId, RowHistory>,
+    next_sequence: u64,
+}
+
+pub(super) fn identify_table(table: &TableSchema) -> TableId {
+    FixedState::default().hash_one((&table.schema, &table.name))
+}
+
+/// Returns the candidate's change, if it has made one.
+pub(super) fn get_change(difference: &RowDifference) -> &RowChange {
+    let (RowDifference::Missing(change)
+    | RowDifference::Extra(change)
+    | RowDifference::Columns { candidate: change, .. }) = difference;
+    change
+}
+
+pub(super) fn identify_row(change: &RowChange) -> RowId {
+    let (table, has_key) = (&change.table, has_key(&change.table));
+    let values = table.columns.iter().zip(get_row_values(change));
+    let key = Vec::from_iter(values.filter(|it| it.0.is_key || !has_key).map(|it| it.1));
+    FixedState::default().hash_one((&table.schema, &table.name, key))
+}
+
+/// Returns `change` as a delete and an insert if it makes its row another row.
+fn split_change(change: RowChange) -> Vec<RowChange> {
+    let (table, has_key) = (&change.table, has_key(&change.table));
+    let mut values = table.columns.iter().zip(change.old_values.iter().zip(&change.new_values));
+    if !values.any(|(column, (old, new))| old != new && (column.is_key || !has_key)) {
+        let is_unchanged = !has_key && change.operation == RowOperation::Update;
+        return if is_unchanged { Vec::new() } else { vec![change] };
+    }
+    let RowChange { table, old_values, new_values, .. } = change;
+    let delete = RowChange::without_values(table.clone(), RowOperation::Delete);
+    let insert = RowChange::without_values(table, RowOperation::Insert);
+    vec![RowChange { old_values, ..delete }, RowChange { new_values, ..insert }]
+}
+
+/// Returns equivalent differences, each of which concerns one row.
+pub(super) fn split_difference(difference: RowDifference) -> Vec<RowDifference> {
+    let split = |change, wrap: fn(_) -> _| split_change(change).into_iter().map(wrap);
+    match difference {
+        RowDifference::Missing(change) => split(change, RowDifference::Missing).collect(),
+        RowDifference::Extra(change) => split(change, RowDifference::Extra).collect(),
+        RowDifference::Columns { control, candidate, indexes }
+            if !has_key(&candidate.table)
+                || indexes.iter().any(|pair| candidate.table.columns[pair.1].is_key) =>
+        {
+            let missing = split(control, RowDifference::Missing);
+            missing.chain(split(candidate, RowDifference::Extra)).collect()
+        }
+        difference => vec![difference],
+    }
+}
+
+impl Patch {
+    pub fn row_count(&self) -> usize {
+        self.rows.len()
+    }
+
+    pub fn has_row(&self, id: RowId) -> bool {
+        self.rows.contains_key(&id)
+    }
+
+    /// Whether the side has the row `id` at `position`, and production has not.
+    pub fn has_extra_row(&self, id: RowId, position: Position) -> bool {
+        let row = self.rows.get(&id).map(|row| row.get_patch(position));
+        matches!(row, Some(RowPatch::Surplus(_, 1..)))
+    }
+
+    /// Lists the rows in the order of their first differences.
+    pub fn list_row_ids(&self) -> Vec<RowId> {
+        let mut ids = Vec::from_iter(self.rows.keys().copied());
+        ids.sort_unstable_by_key(|id| self.rows[id].sequence);
+        ids
+    }
+
+    /// Returns what turns production's rows into the side's at `position`. A row of `overrides` replaces
+    /// this patch's.
+    pub fn list_operations(&self, overrides: &Self, position: Position) -> Vec<PatchOperation> {
+        let ids = self.list_row_ids().into_iter().filter(|&id| !overrides.has_row(id));
+        let rows = ids.map(|id| &self.rows[&id]);
+        let rows = rows.chain(overrides.list_row_ids().into_iter().map(|id| &overrides.rows[&id]));
+        let mut operations =
+            Vec::from_iter(rows.flat_map(|row| row.get_patch(position).clone().list_operations()));
+        // A deleted or updated row may release a unique value.
+        operations.sort_by_key(|operation| match operation {
+            PatchOperation::Delete { .. } => 0,
+            PatchOperation::Update { .. } => 1,
+            PatchOperation::Upsert { .. } => 2,
+        });
+        operations
+    }
+
+    fn get_or_insert_row(&mut self, id: RowId) -> &mut RowHistory {
+        self.rows.entry(id).or_insert_with(|| {
+            self.next_sequence += 1;
+            RowHistory::new(self.next_sequence)
+        })
+    }
+
+    /// Replaces the row `id` with that of `source`, if that has one.
+    pub fn copy_row(&mut self, source: &Self, id: RowId) {
+        if let Some(source) = source.rows.get(&id) {
+            self.get_or_insert_row(id).copy_from(source);
+        }
+    }
+
+    /// Like [`Self::copy_row`], but only with the fold at `position`.
+    pub fn copy_folded_row(&mut self, source: &Self, id: RowId, position: Position) {
+        if let Some(source) = source.rows.get(&id) {
+            self.get_or_insert_row(id).reset(source.get_patch(position).clone());
+        }
+    }
+
+    /// Whether [`Self::list_operations`] has the same result for `other` in `tables`, apart from the order.
+    pub fn has_same_rows(
+        &self,
+        other: &Self,
+        (overrides, position): (&Self, Position),
+        tables: &[TableId],
+    ) -> bool {
+        let further_ids = other.rows.keys().filter(|&&id| !self.has_row(id));
+        self.rows.keys().chain(further_ids).filter(|&&id| !overrides.has_row(id)).all(|id| {
+            let [own, other] = [self, other].map(|it| Some(it.rows.get(id)?.get_patch(position)));
+            let list_operations = |patch: Option<&RowPatch>| {
+                let mut operations = patch.cloned().unwrap_or_default().list_operations();
+                operations.retain(|operation| tables.contains(&identify_table(operation.table())));
+                operations
+            };
+            own.zip(other).is_some_and(|(own, other)| std::ptr::eq(own, other))
+                || list_operations(own) == list_operations(other)
+        })
+    }
+
+    pub fn remove_row(&mut self, id: RowId) {
+        self.rows.remove(&id);
+    }
+
+    /// Folds the differences that every execution from `horizon` on sees.
+    pub fn remove_obsolete(&mut self, horizon: Position) {
+        self.rows.retain(|_, row| {
+            row.fold_through(horizon);
+            !row.is_empty()
+        });
+    }
+
+    /// Adds a write of the side that production's rows will never have. If it is the first of its row, it
+    /// continues that row of `loaded`, as it was at `position`.
+    pub fn add_write(&mut self, change: &RowChange, loaded: &Self, position: Position) {
+        for difference in split_difference(RowDifference::Extra(change.clone())) {
+            let id = identify_row(get_change(&difference));
+            let source = self.rows.get(&id).or(loaded.rows.get(&id));
+            let patch = source.map(|row| row.get_patch(position).clone()).unwrap_or_default();
+            match patch.add_difference(&difference) {
+                RowPatch::Equal if !loaded.has_row(id) => self.remove_row(id),
+                patch => self.get_or_insert_row(id).reset(patch),
+            }
+        }
+    }
+
+    /// Adds a result of [`split_difference`]. Returns false if it leaves equal rows equal.
+    pub fn add_difference(&mut self, position: Position, difference: &RowDifference) -> bool {
+        let id = identify_row(get_change(difference));
+        if !self.has_row(id)
+            && matches!(RowPatch::Equal.add_difference(difference), RowPatch::Equal)
+        {
+            return false;
+        }
+        self.get_or_insert_row(id).add_difference(position, difference);
+        true
+    }
+}

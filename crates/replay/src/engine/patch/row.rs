@@ -1,0 +1,292 @@
+//! How one row of a side differs from production's, folded from the differences of its writes.
+
+use std::sync::Arc;
+
+use shadowtee_capture::{ColumnValue, RowChange, RowOperation, TableSchema};
+use shadowtee_diff::RowDifference;
+use shadowtee_state::{Assignment, PatchOperation};
+
+#[derive(Clone)]
+pub(super) struct Row {
+    pub table: Arc<TableSchema>,
+    pub values: Vec<ColumnValue>,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+enum ColumnPatch {
+    /// Production's table lacks the column.
+    Added(ColumnValue),
+    /// The side's integer is production's plus this, whatever other writers add.
+    Increment(i128),
+    /// It applies until another writer changes production's value.
+    Replace { production: ColumnValue, side: ColumnValue },
+}
+
+/// The columns that differ, by name, since the sides' tables may order them differently.
+#[derive(Clone, Default)]
+pub(super) struct ColumnPatches(Vec<(String, ColumnPatch)>);
+
+#[derive(Clone, Default)]
+pub(super) enum RowPatch {
+    #[default]
+    Equal,
+    /// Both have the row. Only the key is read from `Row`, whose table has all patched columns.
+    Columns(Row, ColumnPatches),
+    /// The side has this many more copies of the row than production. With a key, that is 1 or -1.
+    Surplus(Row, i64),
+}
+
+/// Who made a change that the other did not make.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Writer {
+    Production = -1,
+    Side = 1,
+}
+
+impl Row {
+    /// Returns the row after `change`, or before it if that deletes the row.
+    pub fn from_change(change: &RowChange) -> Self {
+        Self { table: change.table.clone(), values: get_row_values(change).to_vec() }
+    }
+
+    fn find_column(&self, name: &str) -> Option<usize> {
+        self.table.columns.iter().position(|column| column.name == name)
+    }
+}
+
+pub fn get_row_values(change: &RowChange) -> &[ColumnValue] {
+    if change.operation == RowOperation::Delete { &change.old_values } else { &change.new_values }
+}
+
+pub fn has_key(table: &TableSchema) -> bool {
+    table.columns.iter().any(|column| column.is_key)
+}
+
+fn parse_integer(value: &ColumnValue) -> Option<i128> {
+    value.as_ref()?.parse::<i64>().ok().map(i128::from)
+}
+
+/// Returns by how much `change` changes the integer at `index`, unless that refers to a row.
+fn compute_increment(change: &RowChange, index: usize) -> Option<i128> {
+    let column = &change.table.columns[index];
+    let is_number = matches!(&*column.type_name, "smallint" | "integer" | "bigint" | "numeric");
+    let old_value = parse_integer(change.old_values.get(index)?)?;
+    (is_number && !column.is_foreign_key)
+        .then_some(parse_integer(&change.new_values[index])? - old_value)
+}
+
+impl ColumnPatches {
+    /// Returns what turns `production` into `side`.
+    fn compare_rows(production: &Row, side: &Row) -> Self {
+        let mut patches = Self::default();
+        for (column, value) in side.table.columns.iter().zip(side.values.iter().cloned()) {
+            let patch = match production.find_column(&column.name) {
+                Some(index) => ColumnPatch::Replace {
+                    production: production.values[index].clone(),
+                    side: value,
+                },
+                None => ColumnPatch::Added(value),
+            };
+            patches.update_column(&column.name, |_| patch);
+        }
+        patches
+    }
+
+    fn update_column(
+        &mut self,
+        name: &str,
+        update: impl FnOnce(Option<ColumnPatch>) -> ColumnPatch,
+    ) {
+        let index = self.0.iter().position(|entry| entry.0 == name);
+        match update(index.map(|index| self.0.remove(index).1)) {
+            ColumnPatch::Increment(0) => {}
+            ColumnPatch::Replace { production, side } if production == side => {}
+            patch => self.0.push((name.into(), patch)),
+        }
+    }
+
+    /// Adds an update that only `writer` made.
+    fn add_update(&mut self, writer: Writer, change: &RowChange) {
+        let values = change.old_values.iter().zip(&change.new_values).enumerate();
+        for (index, (old, new)) in values.filter(|(_, (old, new))| old != new) {
+            let increment = compute_increment(change, index).map(|it| it * writer as i128);
+            let (old, new) = (old.clone(), new.clone());
+            self.update_column(&change.table.columns[index].name, |current| {
+                use ColumnPatch::{Added, Increment, Replace};
+                match (writer, current, increment) {
+                    (Writer::Side, Some(Added(_)), _) => Added(new),
+                    (Writer::Side, Some(Replace { production, side }), _) if side == old => {
+                        Replace { production, side: new }
+                    }
+                    (Writer::Production, Some(Replace { production, side }), _)
+                        if production == old =>
+                    {
+                        Replace { production: new, side }
+                    }
+                    (_, Some(Increment(sum)), Some(step)) => Increment(sum + step),
+                    (_, _, Some(step)) => Increment(step),
+                    (Writer::Side, current, None) => {
+                        Replace { production: add_increment(old, current, -1), side: new }
+                    }
+                    (Writer::Production, current, None) => {
+                        Replace { production: new, side: add_increment(old, current, 1) }
+                    }
+                }
+            });
+        }
+    }
+
+    /// Adds the columns at `indexes` of a row that both wrote.
+    fn add_columns(
+        &mut self,
+        [control, candidate]: [&RowChange; 2],
+        indexes: &[(Option<usize>, usize)],
+    ) {
+        for &(control_index, index) in indexes {
+            let side = candidate.new_values[index].clone();
+            self.update_column(&candidate.table.columns[index].name, |current| {
+                let Some(control_index) = control_index else { return ColumnPatch::Added(side) };
+                let production = control.new_values[control_index].clone();
+                let steps = compute_increment(candidate, index)
+                    .zip(compute_increment(control, control_index));
+                let distance = parse_integer(&side).zip(parse_integer(&production));
+                match (steps.and(distance), steps, current) {
+                    // The execution may have lacked another session's increment.
+                    (
+                        Some((left, right)),
+                        Some((own, other)),
+                        Some(ColumnPatch::Increment(sum)),
+                    ) if left != right => ColumnPatch::Increment(sum + own - other),
+                    (Some((left, right)), ..) => ColumnPatch::Increment(left - right),
+                    (None, ..) => ColumnPatch::Replace { production, side },
+                }
+            });
+        }
+    }
+
+    /// Returns the other's version of `row`, which is that of `owner`.
+    fn convert_row(&self, owner: Writer, mut row: Row) -> Row {
+        for (name, patch) in &self.0 {
+            let Some(index) = row.find_column(name) else { continue };
+            let value = row.values[index].take();
+            row.values[index] = match (owner, patch) {
+                (Writer::Production, ColumnPatch::Replace { production: from, side: to })
+                | (Writer::Side, ColumnPatch::Replace { production: to, side: from })
+                    if *from == value =>
+                {
+                    to.clone()
+                }
+                _ => add_increment(value, Some(patch.clone()), -(owner as i128)),
+            };
+        }
+        row
+    }
+
+    fn list_assignments(self, row: &Row) -> Vec<(usize, Assignment)> {
+        let assignments = self.0.into_iter().filter_map(|(name, patch)| {
+            let assignment = match patch {
+                ColumnPatch::Added(value) => Assignment::Value(value),
+                ColumnPatch::Increment(step) => Assignment::Increment(step.to_string()),
+                ColumnPatch::Replace { production, side } => {
+                    Assignment::Replace { expected: production, value: side }
+                }
+            };
+            Some((row.find_column(&name)?, assignment))
+        });
+        assignments.collect()
+    }
+}
+
+/// Returns `value` plus `factor` times the increment of `patch`, if that is one.
+fn add_increment(value: ColumnValue, patch: Option<ColumnPatch>, factor: i128) -> ColumnValue {
+    match (parse_integer(&value), patch) {
+        (Some(number), Some(ColumnPatch::Increment(step))) => {
+            Some((number + factor * step).to_string())
+        }
+        _ => value,
+    }
+}
+
+impl RowPatch {
+    /// Returns the patch after `difference`, whose changes keep the row's identity.
+    pub fn add_difference(self, difference: &RowDifference) -> Self {
+        let patch = match difference {
+            RowDifference::Missing(change) => self.add_change(Writer::Production, change),
+            RowDifference::Extra(change) => self.add_change(Writer::Side, change),
+            RowDifference::Columns { candidate, .. }
+                if candidate.operation == RowOperation::Delete =>
+            {
+                Self::Equal
+            }
+            RowDifference::Columns { control, candidate, indexes } => {
+                let mut columns = match self {
+                    Self::Columns(_, columns) if candidate.operation == RowOperation::Update => {
+                        columns
+                    }
+                    _ => ColumnPatches::default(),
+                };
+                columns.add_columns([control, candidate], indexes);
+                Self::Columns(Row::from_change(candidate), columns)
+            }
+        };
+        match patch {
+            Self::Columns(_, columns) if columns.0.is_empty() => Self::Equal,
+            Self::Surplus(_, 0) => Self::Equal,
+            patch => patch,
+        }
+    }
+
+    fn add_change(self, writer: Writer, change: &RowChange) -> Self {
+        let (row, sign) = (Row::from_change(change), writer as i64);
+        match (change.operation, self) {
+            (operation, Self::Surplus(_, count)) if !has_key(&change.table) => {
+                let step = if operation == RowOperation::Delete { -sign } else { sign };
+                Self::Surplus(row, count + step)
+            }
+            (RowOperation::Insert, Self::Surplus(other, count)) if count == -sign => {
+                let [production, side] =
+                    if writer == Writer::Side { [other, row] } else { [row, other] };
+                let columns = ColumnPatches::compare_rows(&production, &side);
+                Self::Columns(side, columns)
+            }
+            (RowOperation::Insert, _) => Self::Surplus(row, sign),
+            (RowOperation::Delete, Self::Surplus(_, count)) if count == sign => Self::Equal,
+            (RowOperation::Delete, Self::Columns(_, columns)) => {
+                Self::Surplus(columns.convert_row(writer, row), -sign)
+            }
+            (RowOperation::Delete, _) => Self::Surplus(row, -sign),
+            (_, Self::Surplus(_, count)) if count == sign => Self::Surplus(row, count),
+            (_, patch) => {
+                let (row, mut columns) = match patch {
+                    Self::Columns(key, columns) if writer == Writer::Production => (key, columns),
+                    Self::Columns(_, columns) => (row, columns),
+                    _ => (row, ColumnPatches::default()),
+                };
+                columns.add_update(writer, change);
+                Self::Columns(row, columns)
+            }
+        }
+    }
+
+    /// Returns what turns production's row into the side's.
+    pub fn list_operations(self) -> Vec<PatchOperation> {
+        match self {
+            Self::Equal => Vec::new(),
+            Self::Columns(row, columns) => {
+                let assignments = columns.list_assignments(&row);
+                vec![PatchOperation::Update {
+                    table: row.table,
+                    old_values: row.values,
+                    assignments,
+                }]
+            }
+            Self::Surplus(Row { table, values }, count) => {
+                let operation = match count > 0 {
+                    true => PatchOperation::Upsert { table, values },
+                    false => PatchOperation::Delete { table, old_values: values },
+                };
+                vec![operation; count.unsigned_abs() as usize]
+            }
+        }
+    }
+}

@@ -1,0 +1,162 @@
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use shadowtee_state::Assignment;
+
+use super::*;
+use crate::engine::fixtures::create_change;
+
+/// Returns the only row of a table, or an empty text, after `operations` have been applied to `row`.
+fn apply_operations(row: &str, operations: Vec<PatchOperation>) -> String {
+    let mut row = create_change("", row).new_values;
+    for operation in operations {
+        match operation {
+            PatchOperation::Upsert { values, .. } => row = values,
+            PatchOperation::Delete { .. } => row.clear(),
+            PatchOperation::Update { .. } if row.is_empty() => {}
+            PatchOperation::Update { assignments, .. } => {
+                for (index, assignment) in assignments {
+                    row[index] = match assignment {
+                        Assignment::Replace { expected, .. } if expected != row[index] => continue,
+                        Assignment::Value(value) | Assignment::Replace { value, .. } => value,
+                        Assignment::Increment(step) => {
+                            let terms = row[index].iter().chain([&step]);
+                            Some(
+                                terms.map(|it| it.parse::<i64>().unwrap()).sum::<i64>().to_string(),
+                            )
+                        }
+                    };
+                }
+            }
+        }
+    }
+    Vec::from_iter(row.into_iter().flatten()).join(" ")
+}
+
+fn to_position(state: State) -> Position {
+    Position { state, ..Position::default() }
+}
+
+fn list_operations(patch: &Patch, state: State) -> Vec<PatchOperation> {
+    patch.list_operations(&Patch::default(), to_position(state))
+}
+
+/// Each side has its row before and after one request.
+fn list_differences(control: [&str; 2], candidate: [&str; 2]) -> Vec<RowDifference> {
+    let changes =
+        [control, candidate].map(|[old, new]| (old != new).then(|| create_change(old, new)));
+    match changes {
+        [Some(control), Some(candidate)] if control.operation == candidate.operation => {
+            let get_values = |row: &RowChange, index| {
+                [&row.old_values, &row.new_values].map(|values| values.get::<usize>(index).cloned())
+            };
+            let indexes = (1..3).filter(|&index| {
+                let [left, right] = [&control, &candidate].map(|row| get_values(row, index));
+                left != right && (left[0] != left[1] || right[0] != right[1]) && left[1].is_some()
+            });
+            let indexes = indexes.map(|index| (Some(index), index)).collect();
+            vec![RowDifference::Columns { control, candidate, indexes }]
+        }
+        [control, candidate] => {
+            let missing = control.map(RowDifference::Missing).into_iter();
+            missing.chain(candidate.map(RowDifference::Extra)).collect()
+        }
+    }
+}
+
+/// Returns the patch after requests that lead to the states 1, 2 and so on.
+fn build_patch(requests: &[([&str; 2], [&str; 2])]) -> Patch {
+    let mut patch = Patch::default();
+    for (state, &(control, candidate)) in (1..).zip(requests) {
+        for difference in list_differences(control, candidate) {
+            patch.add_difference(to_position(state), &difference);
+        }
+    }
+    patch
+}
+
+#[test]
+fn another_actors_later_write_replaces_a_value_and_keeps_an_increment() {
+    let patch = build_patch(&[(["1 10 new", "1 3 sold"], ["1 10 new", "1 9 held"])]);
+    assert_eq!(apply_operations("1 10 new", list_operations(&patch, 0)), "1 10 new");
+    assert_eq!(apply_operations("1 3 sold", list_operations(&patch, 1)), "1 9 held");
+    assert_eq!(apply_operations("1 1 shipped", list_operations(&patch, 2)), "1 7 shipped");
+}
+
+#[test]
+fn omitted_writes_are_undone_from_the_newest_on() {
+    let row = "1 10 new";
+    let steps = [[row, "1 8 paid"], ["1 8 paid", "1 5 sold"], ["1 5 sold", ""]];
+    let patch = build_patch(&steps.map(|control| (control, [row, row])));
+    for (state, [_, production]) in (1..).zip(steps) {
+        assert_eq!(apply_operations(production, list_operations(&patch, state)), row);
+    }
+}
+
+#[test]
+fn a_session_reads_its_own_updates_whatever_production_wrote() {
+    for seed in 0..5000 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (mut rows, mut patch) = ([(); 2].map(|()| String::from("1 0 a")), Patch::default());
+        for state in 1..8 {
+            let new_rows = rows.each_ref().map(|row| match random.random_bool(0.3) {
+                true => row.clone(),
+                false if random.random_bool(0.2) => String::new(),
+                false => {
+                    format!("1 {} {}", random.random_range(0..3), random.random_range('a'..='c'))
+                }
+            });
+            for difference in list_differences([&rows[0], &new_rows[0]], [&rows[1], &new_rows[1]]) {
+                patch.add_difference(to_position(state), &difference);
+            }
+            patch.remove_obsolete(to_position(state - 1));
+            assert_eq!(
+                apply_operations(&rows[0], list_operations(&patch, state - 1)),
+                rows[1],
+                "seed {seed}"
+            );
+            rows = new_rows;
+            assert_eq!(
+                apply_operations(&rows[0], list_operations(&patch, state)),
+                rows[1],
+                "seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_row_that_both_deleted_and_inserted_again_has_no_patch() {
+    let (control, candidate) = (["1 10 new", "1 8 new"], ["1 10 new", "1 9 new"]);
+    let patch = build_patch(&[(control, candidate), (["1 8 new", ""], ["1 9 new", ""])]);
+    assert_eq!(apply_operations("1 10 new", list_operations(&patch, 3)), "1 10 new");
+}
+
+#[test]
+fn a_write_continues_the_loaded_row_and_leaves_one_operation() {
+    let (loaded, mut own) = (build_patch(&[(["1 0 a"; 2], ["1 0 a", "1 0 b"])]), Patch::default());
+    for stock in 0..100 {
+        let change = create_change(&format!("1 {stock} b"), &format!("1 {} b", stock + 1));
+        own.add_write(&change, &loaded, to_position(1));
+    }
+    let operations = loaded.list_operations(&own, to_position(1));
+    assert_eq!(operations.len(), 1);
+    assert_eq!(apply_operations("1 0 a", operations), "1 100 b");
+}
+
+#[test]
+fn a_copy_of_a_hot_row_keeps_its_versions_in_any_order_of_arrival() {
+    let increment = RowDifference::Extra(create_change("1 0 new", "1 1 new"));
+    let (mut patch, id, count) = (Patch::default(), identify_row(get_change(&increment)), 100_000);
+    for index in 0..count {
+        patch.add_difference(to_position((index ^ 1) + 1), &increment);
+    }
+    let mut copy = Patch::default();
+    copy.copy_row(&patch, id);
+    patch.add_difference(to_position(count - 9), &increment);
+    patch.remove_obsolete(to_position(count - 20));
+    let read_row = |patch, state| apply_operations("1 0 new", list_operations(patch, state));
+    assert_eq!(read_row(&copy, 7), "1 7 new");
+    assert_eq!(read_row(&copy, count), "1 100000 new");
+    assert_eq!(read_row(&patch, count - 10), "1 99990 new");
+    assert_eq!(read_row(&patch, count - 9), "1 99992 new");
+}

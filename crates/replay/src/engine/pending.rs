@@ -1,0 +1,85 @@
+//! The requests that have not been executed yet. A request can wait for the earlier ones.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::rc::Rc;
+
+use shadowtee_capture::{CaptureId, RecordHeader, Timestamp};
+use tokio::sync::SetOnce;
+
+/// Orders requests as the log does.
+pub(super) type RequestKey = (Timestamp, CaptureId);
+
+#[derive(Default)]
+struct Entries {
+    /// Each is set when its request is no longer pending.
+    ends: RefCell<BTreeMap<RequestKey, Rc<SetOnce<()>>>>,
+    upcoming_time: Cell<Option<Timestamp>>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct PendingRequests(Rc<Entries>);
+
+/// A request is pending until this is dropped.
+pub(crate) struct PendingGuard(PendingRequests, RequestKey);
+
+impl PendingRequests {
+    pub fn add_request(&self, header: &RecordHeader) -> PendingGuard {
+        self.add_key((header.timestamp, header.id))
+    }
+
+    pub(super) fn add_key(&self, key: RequestKey) -> PendingGuard {
+        self.0.ends.borrow_mut().entry(key).or_default();
+        PendingGuard(self.clone(), key)
+    }
+
+    /// Sets the timestamp of the next request that will be added, if that is known.
+    pub fn set_upcoming_time(&self, time: Option<Timestamp>) {
+        self.0.upcoming_time.set(time);
+    }
+
+    /// Returns the first request after `key`, and the signal of its end.
+    pub(super) fn find_next_request(
+        &self,
+        key: RequestKey,
+    ) -> Option<(RequestKey, Rc<SetOnce<()>>)> {
+        let ends = self.0.ends.borrow();
+        ends.range((Excluded(key), Unbounded)).next().map(|(&key, end)| (key, end.clone()))
+    }
+
+    /// Returns the timestamp of the first request after `key`, whether it has been added or not.
+    pub(super) fn find_next_time(&self, key: RequestKey) -> Option<Timestamp> {
+        self.find_next_request(key).map(|((time, _), _)| time).or(self.0.upcoming_time.get())
+    }
+
+    /// Whether any request is pending or upcoming.
+    pub fn has_requests(&self) -> bool {
+        self.find_next_time(RequestKey::default()).is_some()
+    }
+
+    /// Waits for the requests that production answered before `time`.
+    pub async fn wait_for_earlier(&self, time: Timestamp) {
+        self.wait_for_keys_before((time, CaptureId::default())).await;
+    }
+
+    /// Waits for the requests that precede `header` in the log.
+    pub async fn wait_for_turn(&self, header: &RecordHeader) {
+        self.wait_for_keys_before((header.timestamp, header.id)).await;
+    }
+
+    async fn wait_for_keys_before(&self, key: RequestKey) {
+        let find_last = || self.0.ends.borrow().range(..key).next_back().map(|it| it.1.clone());
+        while let Some(end) = find_last() {
+            end.wait().await;
+        }
+    }
+}
+
+impl Drop for PendingGuard {
+    fn drop(&mut self) {
+        if let Some(end) = self.0.0.ends.borrow_mut().remove(&self.1) {
+            _ = end.set(());
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! The executor pairs of one partition and generation.
+//!
+//! A service's memory is state, so a session stays on one serving pair, which executes each of its
+//! requests exactly once. Every further execution of a request uses a spare pair.
+
+mod serving;
+mod sessions;
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use futures::future::try_join_all;
+use shadowtee_capture::Timestamp;
+
+use shadowtee_verdict::Side;
+
+use self::serving::ServingPair;
+pub(super) use self::serving::{ServedExecution, ServingTurn};
+pub(super) use self::sessions::Processes;
+use self::sessions::SessionPair;
+use super::pair::{Execution, ExecutorPair, PairInput};
+use super::production::ProductionState;
+pub(super) use super::spares::AllowedHistory;
+use super::spares::{SpareLease, SparePairs};
+use super::timer_effects::{Shape, compute_shape};
+use super::unowned::{compare_unowned_effects, count_uncompared_effect, remove_equal_effects};
+use super::window::WindowPlan;
+use crate::ReplayError;
+use crate::context::RunContext;
+use crate::subject::Subject;
+
+/// How long a serving pair with open windows stays idle while a request waits for another partition.
+const MAX_BLOCKED_TIME: std::time::Duration = std::time::Duration::from_millis(200);
+
+/// A first mismatch is confirmed on this many processes of each side. Keeping as many pairs lets each
+/// route's confirmation use the same ones, without a restart.
+const CONFIRMATION_PAIR_COUNT: usize = 5;
+
+pub(super) struct ExecutorPool {
+    context: Rc<RunContext>,
+    serving_pairs: Vec<ServingPair>,
+    last_assigned_index: Cell<usize>,
+    /// For the executions that allow any history.
+    repetition_pairs: SparePairs,
+    confirmation_pairs: SparePairs,
+    session_pair: SessionPair,
+}
+
+impl ExecutorPool {
+    /// Starts the serving pairs at `time`, and compares what the sides do as they start.
+    pub async fn start(
+        context: &Rc<RunContext>,
+        production: &ProductionState,
+        time: Timestamp,
+    ) -> Result<Self, ReplayError> {
+        let pair_count = context.run.spec.replay.executor_count;
+        let startups = (0..pair_count).map(|_| ExecutorPair::start(context, production, time));
+        let (pairs, mut effects): (Vec<_>, Vec<_>) =
+            try_join_all(startups).await?.into_iter().unzip();
+        // A second start of the control shows which values of a start are noise.
+        if pair_count == 1 && remove_equal_effects(context, &mut effects[0].clone(), time) {
+            effects.push(Box::pin(ExecutorPair::start(context, production, time)).await?.1);
+        }
+        for [left, right] in effects.array_windows() {
+            let startups = [left, right].map(|sides| &*sides[Side::Control as usize]);
+            context.comparator.learn_from_startups(startups, time);
+        }
+        compare_unowned_effects(context, effects.swap_remove(0), time);
+        let executors = pairs.iter().flat_map(|pair| &pair.executors);
+        executors.for_each(|executor| executor.instance.recorder.start_counting());
+
+        Ok(Self {
+            context: context.clone(),
+            serving_pairs: pairs.into_iter().map(ServingPair::new).collect(),
+            last_assigned_index: Cell::default(),
+            repetition_pairs: SparePairs::new(pair_count + 1),
+            confirmation_pairs: SparePairs::new(CONFIRMATION_PAIR_COUNT),
+            session_pair: SessionPair::default(),
+        })
+    }
+
+    pub fn list_pairs(&self) -> Vec<Rc<ExecutorPair>> {
+        let serving_pairs = self.serving_pairs.iter().map(|it| it.pair.clone());
+        serving_pairs
+            .chain(self.repetition_pairs.list_pairs())
+            .chain(self.confirmation_pairs.list_pairs())
+            .chain(self.session_pair.pair.get().cloned())
+            .collect()
+    }
+
+    /// Returns the index of the serving pair for a new session: the next of the least busy ones.
+    pub fn assign_pair(&self) -> usize {
+        let (pairs, last_index) = (&self.serving_pairs, self.last_assigned_index.get());
+        let indexes = (1..=pairs.len()).map(|step| (last_index + step) % pairs.len());
+        let index = indexes.min_by_key(|&index| pairs[index].turns.count_requests());
+        self.last_assigned_index.set(index.expect("replay.executor_count is positive"));
+        self.last_assigned_index.get()
+    }
+
+    /// Waits for the serving pair `index`.
+    pub async fn wait_for_turn(
+        &self,
+        index: usize,
+        subject: &Subject,
+        held_byte_count: Option<usize>,
+    ) -> ServingTurn<'_> {
+        self.serving_pairs[index].wait_for_turn(&self.context, subject, held_byte_count).await
+    }
+
+    /// `has_requests` tells whether the partition has further requests to execute, and `is_blocked` whether one
+    /// waits for another partition, which may be waiting for these windows.
+    pub fn close_abandoned_windows(&self, has_requests: bool, is_blocked: bool) {
+        let call_window = self.context.run.spec.replay.call_window;
+        for serving in &self.serving_pairs {
+            let is_stuck = is_blocked && serving.turns.get_idle_time() > MAX_BLOCKED_TIME;
+            serving.close_abandoned_windows(call_window, has_requests && !is_stuck);
+        }
+    }
+
+    /// Fires the serving pairs' timers after the last request, which ended at `time`, and counts each kind of
+    /// effect that only one side has then, unless a job `is_known` to have it.
+    pub async fn drain_timers(
+        &self,
+        time: Timestamp,
+        is_known: impl Fn(Shape) -> bool,
+    ) -> Result<(), ReplayError> {
+        let plan = WindowPlan::for_jobs(self.context.run.spec.replay.call_window);
+        for serving in &self.serving_pairs {
+            let _turn = serving.turns.wait_for_turn(Default::default(), None).await;
+            let sides = serving.pair.run_timers(time, plan).await?;
+            let shapes = sides.each_ref().map(|it| Vec::from_iter(it.iter().map(compute_shape)));
+            for ((&side, effects), other_shapes) in
+                Side::ALL.iter().zip(&sides).zip(shapes.iter().rev())
+            {
+                let is_unequal = |shape| !other_shapes.contains(&shape) && !is_known(shape);
+                for effect in effects.iter().filter(|it| is_unequal(compute_shape(it))) {
+                    count_uncompared_effect(&self.context, side, effect);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for a spare pair with the `allowed` history, to execute `subject`.
+    pub async fn lease_spare_pair(
+        &self,
+        production: &ProductionState,
+        allowed: AllowedHistory,
+        subject: &Subject,
+    ) -> Result<SpareLease<'_>, ReplayError> {
+        let spares = match allowed {
+            AllowedHistory::Any => &self.repetition_pairs,
+            _ => &self.confirmation_pairs,
+        };
+        spares.lease_pair((&self.context, production), allowed, subject).await
+    }
+
+    /// Starts the pairs that the confirmation of a mismatch of `subject` lacks.
+    pub async fn start_confirmation_pairs(
+        &self,
+        production: &ProductionState,
+        subject: &Subject,
+    ) -> Result<(), ReplayError> {
+        self.confirmation_pairs.start_all_pairs((&self.context, production), subject).await
+    }
+
+    pub async fn execute_on_spare_pair(
+        &self,
+        production: &ProductionState,
+        allowed: AllowedHistory,
+        input: PairInput<'_>,
+    ) -> Result<Execution, ReplayError> {
+        let lease = self.lease_spare_pair(production, allowed, input.subject).await?;
+        lease.pair.execute(input).await
+    }
+
+    /// Call it once their statistics have been collected.
+    pub fn stop_idle_pairs(&self) {
+        self.repetition_pairs.stop_idle_pairs();
+        self.confirmation_pairs.stop_idle_pairs();
+    }
+}

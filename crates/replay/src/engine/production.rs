@@ -1,0 +1,197 @@
+//! Production's rows after one generation, as the state servers of both sides have them.
+
+use std::cell::{Cell, OnceCell};
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use shadowtee_capture::Timestamp;
+use shadowtee_cluster::{Generation, PartitionStatus};
+use shadowtee_state::{BranchSpec, ChangeHistory, Coverage, StateServer};
+use shadowtee_verdict::Side;
+
+use super::fallback::{Fallback, StateSource};
+use super::servers::ServerLease;
+use crate::ReplayError;
+use crate::context::RunContext;
+use crate::instance::{SideImages, load_side_images};
+
+/// The states this long before the oldest unsettled response stay readable, for slow requests and for
+/// reads that production served from a cache. Each retained version of a row slows the reads of that row.
+pub(super) const RETENTION: Duration = Duration::from_secs(15);
+/// An executor waits this long for a stalled server before its clock moves, so no shorter stall changes a result.
+pub(super) const MAX_PROBE_AGE: Duration = Duration::from_secs(1);
+
+pub(super) struct ProductionState {
+    context: Rc<RunContext>,
+    /// `None` for a service without a store.
+    pub generation: Option<Generation>,
+    pub source: StateSource,
+    /// Why the first request or service got a private database.
+    private_cause: OnceCell<String>,
+    /// Every request that production answered until this time is settled.
+    cursor: Cell<Timestamp>,
+    /// Indexed by side. All servers number the states alike, and the first has every database's changes.
+    leases: [Vec<ServerLease>; 2],
+    _images: Vec<SideImages>,
+    /// The states from this time on are readable.
+    retained_from: Cell<Timestamp>,
+    /// Since when requests have been waiting for the change log to grow.
+    stalled_since: Cell<Option<Instant>>,
+}
+
+impl ProductionState {
+    /// Starts or joins the servers for the requests that production answered after `cursor`.
+    pub async fn open(
+        context: &Rc<RunContext>,
+        generation: Option<&Generation>,
+        cursor: Timestamp,
+        source: StateSource,
+    ) -> Result<Self, ReplayError> {
+        let retained_from = (cursor - RETENTION).max(generation.map_or(cursor, |it| it.timestamp));
+        let open_side = async |side| {
+            let Some(generation) = generation else { return Ok((None, Vec::new())) };
+            let images = load_side_images(context, generation, cursor, side).await?;
+            let (servers, mut leases) = (&context.host.state_servers, Vec::new());
+            for image in &images.images {
+                let lease = servers
+                    .lease_server(context, generation, image, source.is_fixed, retained_from)
+                    .await;
+                leases.extend(lease.map_err(|error| context.convert_state_error(side, error))?);
+            }
+            Ok::<_, ReplayError>((Some(images), leases))
+        };
+        let (candidate, control) =
+            futures::try_join!(open_side(Side::Candidate), open_side(Side::Control))?;
+        Ok(Self {
+            context: context.clone(),
+            generation: generation.cloned(),
+            source,
+            private_cause: OnceCell::new(),
+            cursor: Cell::new(cursor),
+            leases: [candidate.1, control.1],
+            _images: candidate.0.into_iter().chain(control.0).collect(),
+            retained_from: Cell::new(retained_from),
+            stalled_since: Cell::default(),
+        })
+    }
+
+    pub fn list_servers(&self, side: Side) -> Vec<StateServer> {
+        let servers = self.leases[side as usize].iter().map(|lease| &lease.server);
+        servers
+            .map(|it| if self.source.is_private { it.to_private() } else { it.clone() })
+            .collect()
+    }
+
+    pub fn get_cursor(&self) -> Timestamp {
+        self.cursor.get()
+    }
+
+    pub fn record_private_cause(&self, cause: &Fallback) {
+        self.private_cause.get_or_init(|| cause.to_string());
+    }
+
+    pub fn update_status(&self, status: &mut PartitionStatus) {
+        let mut leases = self.leases.iter().flatten().peekable();
+        status.overlay_backend =
+            leases.peek().map(|it| it.server.image().overlay_backend().to_string());
+        let cause = leases.find_map(ServerLease::get_private_cause);
+        status.private_database_cause = cause.or(self.private_cause.get()).cloned();
+    }
+
+    /// Declares that every request which production answered until `cursor` is settled.
+    pub fn advance_horizon(&self, cursor: Timestamp) {
+        self.cursor.update(|time| time.max(cursor));
+        self.retained_from.update(|time| time.max(cursor - RETENTION));
+        self.leases.iter().flatten().for_each(|it| it.hold.advance(self.retained_from.get()));
+    }
+
+    pub fn read_history<T>(&self, read: impl FnOnce(&ChangeHistory) -> T) -> T {
+        match self.leases[Side::Control as usize].first() {
+            Some(lease) => lease.server.read_history(read),
+            None => read(&ChangeHistory::new(Timestamp::default(), None)),
+        }
+    }
+
+    /// The states from this time on are readable.
+    pub fn get_horizon(&self) -> Timestamp {
+        self.retained_from.get()
+    }
+
+    /// Whether any of production's changes after the generation can be known.
+    pub fn has_change_log(&self) -> bool {
+        let generation = self.generation.as_ref();
+        generation.is_some_and(|it| self.is_followed_at(it.timestamp + Duration::from_nanos(1)))
+    }
+
+    /// Whether production's changes are logged through `time`, as far as is known yet.
+    pub fn is_followed_at(&self, time: Timestamp) -> bool {
+        self.read_history(|history| !history.has_ended() || time <= history.complete_through())
+    }
+
+    /// Returns a branch with production's rows of `time`, or the nearest that are available.
+    pub fn describe_branch(&self, time: Timestamp) -> BranchSpec {
+        let time = time.max(self.retained_from.get());
+        BranchSpec { state: self.read_history(|it| it.find_state(time)), ..BranchSpec::default() }
+    }
+
+    /// Reads the change log through the call window of a request that was in flight during `interval`.
+    /// Returns whether both sides have the states that it can have seen.
+    pub async fn wait_for_states(&self, interval: Range<Timestamp>) -> Result<bool, ReplayError> {
+        let settings = &self.context.run.spec.replay;
+        let mut has_states =
+            self.generation.as_ref().is_some_and(|it| it.timestamp <= interval.start);
+        has_states &= self.leases.iter().all(|leases| !leases.is_empty());
+        let sides = Side::ALL.iter().zip(&self.leases);
+        for (side, lease) in sides.flat_map(|(&side, it)| it.iter().map(move |lease| (side, lease)))
+        {
+            has_states &= loop {
+                let coverage =
+                    lease.server.wait_for_history(interval.end + settings.call_window).await;
+                match coverage.map_err(|error| self.context.convert_state_error(side, error))? {
+                    Coverage::Complete => {
+                        self.stalled_since.set(None);
+                        break true;
+                    }
+                    Coverage::Stalled { .. } if self.record_stall() < settings.max_lag => {}
+                    Coverage::Ended { at } | Coverage::Stalled { at } => break interval.end <= at,
+                }
+            };
+        }
+        Ok(has_states)
+    }
+
+    /// Returns for how long the change log has been stalled.
+    fn record_stall(&self) -> Duration {
+        let since = self.stalled_since.get().unwrap_or_else(Instant::now);
+        self.stalled_since.set(Some(since));
+        since.elapsed()
+    }
+
+    /// Fails if a server has failed, and waits for one that has been stalled for `max_probe_age`. A service can
+    /// notice either before its branch reports it.
+    pub async fn confirm_health(&self, max_probe_age: Duration) -> Result<(), ReplayError> {
+        for &side in Side::ALL {
+            for lease in &self.leases[side as usize] {
+                let result = lease.server.confirm_health(max_probe_age).await;
+                result.map_err(|error| self.context.convert_state_error(side, error))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the services' connections to the summary. Returns whether a server has exceeded its quota.
+    pub async fn collect_statistics(&self) -> Result<bool, ReplayError> {
+        let mut is_over_quota = false;
+        for &side in Side::ALL {
+            for lease in &self.leases[side as usize] {
+                let statistics = lease.server.take_statistics().await;
+                let statistics =
+                    statistics.map_err(|it| self.context.convert_state_error(side, it))?;
+                self.context.count_connections(side, &statistics.connection_counts);
+                is_over_quota |= statistics.is_over_quota;
+            }
+        }
+        Ok(is_over_quota)
+    }
+}

@@ -1,0 +1,90 @@
+//! What a race check needs to execute a compared request again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use shadowtee_capture::{RowOperation, Timestamp};
+use shadowtee_database::LoggedTransaction;
+use shadowtee_diff::{Production, Round, SessionState, is_safe_method};
+use shadowtee_state::{BranchSpec, State};
+
+use super::planner::{Features, Sample};
+use crate::engine::fallback::StateSource;
+use crate::engine::keys::KeyView;
+use crate::engine::window::WindowPlan;
+use crate::request::PreparedRequest;
+use crate::routes::hash_value;
+use crate::routes::{get_route_key, hash_rows};
+
+/// Further rows of a request do not relate it to others.
+const MAX_ROW_COUNT: usize = 32;
+
+/// The inputs of the execution that decided a request's verdict.
+pub(in crate::engine) struct SampleInput {
+    pub prepared: PreparedRequest,
+    pub identifiers: SessionState,
+    /// Indexed by side.
+    pub branches: [BranchSpec; 2],
+    pub keys: KeyView,
+    pub time: Timestamp,
+    pub window: WindowPlan,
+    /// Production's transactions of the request, by their indexes in its history.
+    pub commits: BTreeMap<State, Arc<LoggedTransaction>>,
+}
+
+pub(in crate::engine) struct RaceSample {
+    pub(super) production: Production,
+    pub(super) input: SampleInput,
+    pub(super) source: StateSource,
+    /// Whether the candidate changed a row.
+    pub(super) has_rows: bool,
+    features: Features,
+}
+
+fn count_commit_bytes(input: &SampleInput) -> usize {
+    let rows = input.commits.values().flat_map(|it| &it.changes).map(|change| &change.row);
+    let values = rows.flat_map(|row| row.old_values.iter().chain(&row.new_values));
+    values.map(|value| size_of_val(value) + value.as_ref().map_or(0, String::len)).sum()
+}
+
+impl RaceSample {
+    pub fn new(round: Round, input: SampleInput, source: StateSource) -> Self {
+        let (capture, calls) = (&round.production.capture, &round.production.calls);
+        let request = &capture.exchange.request;
+        let rows =
+            round.candidate.effects.iter().flat_map(|it| it.as_rows().iter().zip(hash_rows(it)));
+        // Two inserts of one key come from equal requests, and other inserts may have equal generated keys.
+        let stored_rows = rows.filter(|(row, _)| row.operation != RowOperation::Insert);
+        let content_hash = hash_value((&request.target, &request.body[..]));
+        let mut conflict_hashes = Vec::from_iter(stored_rows.map(|it| it.1).take(MAX_ROW_COUNT));
+        conflict_hashes.extend((!is_safe_method(&request.method)).then_some(content_hash));
+        let headers = request.headers.iter().map(hash_value);
+        let body_bytes = calls.iter().chain([capture]).map(|it| {
+            let response = it.exchange.outcome.received_response();
+            it.exchange.request.body.len() + response.map_or(0, |response| response.body.len())
+        });
+        let features = Features {
+            route: get_route_key(capture),
+            slot: capture.header.slot,
+            interval: capture.header.timestamp - capture.latency..capture.header.timestamp,
+            conflict_hashes,
+            input_hashes: headers.chain([content_hash]).collect(),
+            // Each side has its own copy of the request.
+            byte_count: body_bytes.sum::<usize>()
+                + 4 * request.body.len()
+                + count_commit_bytes(&input),
+        };
+        let has_rows = round.candidate.effects.iter().any(|it| !it.as_rows().is_empty());
+        Self { production: round.production, input, source, has_rows, features }
+    }
+
+    pub(super) fn get_position(&self) -> (State, Timestamp) {
+        (self.input.branches[0].state, self.input.time)
+    }
+}
+
+impl Sample for RaceSample {
+    fn get_features(&self) -> &Features {
+        &self.features
+    }
+}

@@ -1,0 +1,433 @@
+//! Executes one request until its rounds decide its verdict.
+
+mod cleared_columns;
+mod cost_check;
+mod failures;
+mod first_execution;
+mod held_verdicts;
+mod late_rows;
+mod lazy_writes;
+mod logged_writes;
+mod race_sample;
+mod rare_jobs;
+mod repetition;
+mod rounds;
+mod session_rows;
+mod shared_keys;
+mod unknown_rows;
+
+use std::cell::{Cell, RefCell};
+
+use foldhash::HashSet;
+use shadowtee_diff::{
+    Caveat, Measuring, OTHER_PATH_DISTANCE, OTHER_STATUS_DISTANCE, Reexecution, SessionIdentifiers,
+    is_safe_method,
+};
+use shadowtee_state::BranchSpec;
+use shadowtee_verdict::{InconclusiveReason, RequestCost, Side, VerdictKind};
+
+pub(crate) use self::late_rows::RowDependence;
+use self::session_rows::LoadedRows;
+use super::Engine;
+use super::alternatives::{has_executed_forgery, prepare_alternative, rank_round};
+use super::commits::{CommitSearch, Counterparts, list_generated_keys};
+use super::keys::{KeyView, WriterGuard};
+use super::pair::{Execution, PairInput};
+use super::pool::AllowedHistory;
+use super::search::{Attempt, SearchRequest, StateSearch, View};
+use super::session::SessionMemory;
+use super::shared_rows::Selection;
+use super::timer_effects::Shape;
+use super::window::WindowPlan;
+use super::words::list_texts;
+use crate::ReplayError;
+use crate::credentials::SignatureChoice;
+use crate::request::PreparedRequest;
+use crate::routes::RouteHistory;
+use crate::subject::Subject;
+
+/// A search makes further attempts only on a route where those have recently found a state.
+const NARROW_ATTEMPT_COUNT: usize = 4;
+
+/// The execution of the best attempt so far.
+struct Outcome {
+    view: View,
+    execution: Execution,
+    counterparts: Counterparts,
+    distance: usize,
+}
+
+pub(super) struct RequestReplay<'a> {
+    engine: &'a Engine,
+    subject: &'a Subject,
+    session: &'a RefCell<SessionMemory>,
+    identifiers: SessionIdentifiers,
+    prepared: PreparedRequest,
+    keys: KeyView,
+    rows: LoadedRows,
+    /// Whether a further execution must follow its session's earlier requests, once that has been tried.
+    needs_history: Cell<Option<bool>>,
+    /// Present while it may write to Redis.
+    key_writer: Option<WriterGuard>,
+    /// Whether the change log has production's rows of the request's time.
+    has_states: bool,
+    /// The plan of its next execution.
+    window: Cell<WindowPlan>,
+    /// The shapes of jobs in which its executions differ between the sides each time.
+    own_job_shapes: RefCell<HashSet<Shape>>,
+    /// Whether it has had a verdict, and has left its writes to later requests then.
+    is_revision: bool,
+}
+
+impl<'a> RequestReplay<'a> {
+    /// Returns `None` if the request cannot be sent.
+    pub async fn prepare(
+        engine: &'a Engine,
+        subject: &'a Subject,
+        session: &'a RefCell<SessionMemory>,
+    ) -> Result<Option<Self>, ReplayError> {
+        let id = subject.production.capture.header.id;
+        let key_writer = Some(engine.keys.register_writer(subject.get_end(), id));
+        let has_states =
+            engine.production.wait_for_states(subject.get_start()..subject.get_end()).await?;
+        let (capture, mut identifiers) =
+            (&subject.production.capture, session.borrow().identifiers.clone());
+        let signature =
+            session.borrow().signatures.get(&id).copied().unwrap_or(SignatureChoice::Likeliest);
+        let prepared =
+            engine.context.prepare_request(capture, &mut identifiers.messages, signature);
+        Ok(prepared.map(|prepared| Self {
+            engine,
+            subject,
+            session,
+            identifiers,
+            prepared,
+            keys: engine.keys.create_view(&session.borrow().keys, subject.get_start()),
+            key_writer,
+            rows: LoadedRows::select(engine, subject, &session.borrow(), Selection::Related),
+            needs_history: Cell::default(),
+            has_states,
+            own_job_shapes: RefCell::default(),
+            is_revision: false,
+            window: Cell::new(WindowPlan::create_exact(engine.context.run.spec.replay.call_window)),
+        }))
+    }
+
+    /// Returns the rounds that decide the verdict and the cost, and adds the request's writes to its session. `execution`
+    /// is on the first view of `empty_search`, and `has_failed` says that the candidate alone has failed in it.
+    /// `discontinuity` says why the session's own writes may not rebuild its state.
+    async fn decide(
+        mut self,
+        empty_search: StateSearch,
+        execution: Execution,
+        has_failed: bool,
+        discontinuity: Option<InconclusiveReason>,
+    ) -> Result<(Reexecution, RequestCost), ReplayError> {
+        let (comparator, production) = (&self.engine.context.comparator, &self.engine.production);
+        self.engine.check_diverged_tables(&execution)?;
+
+        let mut view = empty_search.first_view().clone();
+
+        let execution = Box::pin(self.choose_keys(&view, execution)).await?;
+        let execution = Box::pin(self.try_state_before_write(&mut view, execution)).await?;
+        let mut execution = Box::pin(self.choose_session_inputs(&view, execution)).await?;
+        Box::pin(self.try_alternative(&view, &mut execution)).await?;
+        // What the first request with a difference shows to be noise spares its route's others a search.
+        let mut first_search_guard = match comparator.measure_distance(&execution.round) {
+            0 => None,
+            _ => self.engine.lock_first_search(self.subject.route).await,
+        };
+        Box::pin(self.learn_random_values(&view, &execution)).await?;
+        let (mut measuring, mut earlier_rounds) = (Measuring::IfDue, None);
+        loop {
+            let (profile_version, mut search) =
+                (comparator.profile_version(), empty_search.clone());
+            let best = self.search_state(&mut search, view.clone(), execution).await?;
+            let best = Box::pin(self.rule_out_key_coincidence(best)).await?;
+            if !self.is_revision {
+                self.publish_keys(&best.execution);
+            }
+            let mut caveats = best.execution.caveats.clone();
+            if let Some(reason) = self.session.borrow().find_missing_writes() {
+                caveats.extend([Caveat::Unequal(reason), Caveat::Unverified(reason)]);
+            }
+            self.carry_incomplete_recording(&best.execution, &mut caveats);
+            caveats.extend(discontinuity.filter(|_| !self.has_states).map(Caveat::Shared));
+            if (self.has_states && !production.read_history(|it| search.are_writes_verified(it)))
+                || self.has_write_that_production_lacks(&best)
+                || self.lacks_write_of_production(&best)
+            {
+                caveats.push(Caveat::Unverified(InconclusiveReason::State));
+            }
+            // New processes would not show noise if no attempt had production's status, or the rows lack a write.
+            if best.distance >= OTHER_STATUS_DISTANCE
+                || caveats.contains(&Caveat::Shared(InconclusiveReason::SessionGap))
+            {
+                measuring = Measuring::Never;
+            }
+            let round = &best.execution.round;
+            let mut rounds = match earlier_rounds.take().filter(|_| best.view == view) {
+                Some(rounds) => Reexecution::resume(rounds, comparator, caveats),
+                None => {
+                    Reexecution::from_first_execution(comparator, round.clone(), caveats, measuring)
+                }
+            };
+            let outcomes = [&round.production.capture.exchange.outcome, &round.control.outcome];
+            if outcomes.iter().all(|outcome| outcome.response().is_none()) {
+                rounds.withhold_verdict(InconclusiveReason::ProductionFailed);
+            }
+            if rounds.get_repetition().is_some() {
+                Box::pin(self.repeat_rounds(&mut rounds, &best)).await?;
+            }
+            // What has just been found to be noise may have hidden the right state.
+            if rounds.is_reproduced() && search.is_reproduced()
+                || measuring == Measuring::Never
+                || comparator.profile_version() == profile_version
+            {
+                Box::pin(self.check_unequal_keys(&mut rounds, &best)).await?;
+                drop(first_search_guard.take());
+                if let Some(other) = Box::pin(self.check_late_rows(&mut rounds, &best)).await? {
+                    (view, execution, measuring) = (best.view, other, Measuring::IfDue);
+                    continue;
+                }
+                Box::pin(self.check_cleared_columns(&best)).await?;
+                let cost = match self.is_revision {
+                    true => RequestCost::default(),
+                    false => self.check_cost(&best).await?,
+                };
+                rounds.record_failure(comparator);
+                let is_blamed = rounds.get_verdict(comparator) == VerdictKind::Mismatch;
+                if has_failed && !is_blamed {
+                    self.engine.context.count_crash(Side::Candidate);
+                }
+                if self.is_revision {
+                    return Ok((rounds, cost));
+                }
+                let has_passed =
+                    rounds.is_accepted(comparator) || !is_blamed && rounds.are_sides_equal();
+                let branches = self.build_input(&best.view, 0).branches;
+                self.record_writes(&best, has_passed);
+                self.record_diverged_tables(&best, has_passed);
+                self.add_race_sample(&rounds, best, branches);
+                return Ok((rounds, cost));
+            }
+            earlier_rounds = Some(rounds);
+            (view, execution, measuring) = (best.view, best.execution, Measuring::Never);
+        }
+    }
+
+    /// A side that waited for an unrecorded part of an answer may have skipped work, which makes the sides of the
+    /// session's later requests unequal too.
+    fn carry_incomplete_recording(&self, execution: &Execution, caveats: &mut Vec<Caveat>) {
+        let caveat = Caveat::Unequal(InconclusiveReason::IncompleteRecording);
+        let mut session = self.session.borrow_mut();
+        session.has_incomplete_recording |= caveats.contains(&caveat)
+            && self.engine.context.comparator.do_sides_differ(&execution.round);
+        caveats.extend(session.has_incomplete_recording.then_some(caveat));
+    }
+
+    fn create_search(&self) -> StateSearch {
+        self.create_search_in(self.engine)
+    }
+
+    /// Uses the change history of `engine`.
+    fn create_search_in(&self, engine: &Engine) -> StateSearch {
+        let (subject, capture) = (self.subject, &self.subject.production.capture);
+        let has_safe_method = is_safe_method(&capture.exchange.request.method);
+        let texts = if has_safe_method { Vec::new() } else { list_texts(&subject.production) };
+        let (written_at, state_after_write) = self.session.borrow().last_write;
+        let request = SearchRequest {
+            interval: subject.get_start()..subject.get_end(),
+            clock_error: std::time::Duration::from_micros(capture.header.clock_error_us.into()),
+            min_state: if written_at <= subject.get_start() { state_after_write } else { 0 },
+            has_safe_method,
+            has_succeeded: capture.exchange.outcome.response().is_some_and(|it| it.status < 400),
+            values: &Vec::from_iter(texts.iter().map(|text| &**text)),
+        };
+        engine.production.read_history(|history| StateSearch::new(history, &request))
+    }
+
+    /// Executions with equal `input_id` get the same values from the sequences' reserved ranges.
+    fn build_input(&self, view: &View, input_id: u64) -> PairInput<'_> {
+        let production = &self.engine.production;
+        let generated_keys =
+            production.read_history(|it| list_generated_keys(it, &view.key_sources));
+        let branches = [Side::Candidate, Side::Control].map(|side| BranchSpec {
+            state: view.state,
+            early_view: view.early_view,
+            patch: self.list_patch(side, view),
+            generated_keys: generated_keys.clone(),
+            sequence_offset: self.rows.sequence_offset + input_id,
+            true_column: None,
+        });
+        let (subject, prepared, identifiers) = (self.subject, &self.prepared, &self.identifiers);
+        PairInput {
+            subject,
+            prepared,
+            identifiers,
+            branches,
+            keys: &self.keys,
+            time: view.time,
+            window: self.window.get(),
+            sends_request: true,
+            jobs: &self.engine.jobs,
+        }
+    }
+
+    fn use_route<T>(&self, action: impl FnOnce(&mut RouteHistory) -> T) -> T {
+        action(self.engine.context.routes.borrow_mut().get_mut(self.subject.route))
+    }
+
+    async fn execute_again(
+        &self,
+        view: &View,
+        input_id: u64,
+        allowed: AllowedHistory,
+    ) -> Result<Execution, ReplayError> {
+        if self.needs_history.get() == Some(true) {
+            return Box::pin(self.execute_with_history(view, input_id, allowed)).await;
+        }
+        let (Engine { pool, production, .. }, input) =
+            (self.engine, self.build_input(view, input_id));
+        let mut execution =
+            Box::pin(pool.execute_on_spare_pair(production, allowed, input)).await?;
+        execution.round.input_id = input_id;
+        self.remove_job_effects(view, &mut execution).await?;
+        Ok(execution)
+    }
+
+    /// Production's keys can be small enough to equal another number by chance, which looks like a wrong
+    /// reference if the candidate inserts rows in another order. The sequences' reserved ranges cannot.
+    async fn rule_out_key_coincidence(&self, best: Outcome) -> Result<Outcome, ReplayError> {
+        let comparator = &self.engine.context.comparator;
+        if best.view.key_sources.is_empty()
+            || !comparator.has_wrong_reference(&best.execution.round)
+        {
+            return Ok(best);
+        }
+        let view = View { key_sources: Vec::new(), ..best.view.clone() };
+        let execution = self.execute_again(&view, 0, AllowedHistory::Any).await?;
+        // A spare pair with an outdated cache may have taken a path without any difference.
+        if comparator.measure_distance(&execution.round) >= best.distance + OTHER_PATH_DISTANCE
+            || !execution.round.has_control_rows()
+        {
+            return Ok(best);
+        }
+        let counts =
+            [&execution, &best.execution].map(|it| comparator.count_regressions(&it.round));
+        Ok(if counts[0] < counts[1] { self.assess_execution(view, execution).1 } else { best })
+    }
+
+    /// Compares the control's part of `execution` with what production did.
+    fn assess_execution(&self, view: View, execution: Execution) -> (Attempt, Outcome) {
+        let (context, round) = (&self.engine.context, &execution.round);
+        let window_end = self.subject.get_end() + context.run.spec.replay.call_window;
+        let (comparator, mut counterparts) = (&context.comparator, Counterparts::default());
+        if self.has_states && round.has_control_rows() {
+            let mut updated_columns = self.engine.updated_columns.borrow_mut();
+            counterparts = self.engine.production.read_history(|history| {
+                let (indexes, likely_indexes) =
+                    (view.state..history.find_state(window_end), &view.key_sources);
+                let own_keys = self.session.borrow().list_own_keys();
+                CommitSearch {
+                    comparator,
+                    masker: &context.masker,
+                    columns: RefCell::new(updated_columns.entry(self.subject.route).or_default()),
+                    history,
+                    round,
+                    indexes,
+                    likely_indexes,
+                    own_keys,
+                }
+                .find_counterparts(|index| {
+                    index < execution.own_effect_count && !execution.job_indexes.contains(&index)
+                })
+            });
+        }
+        let distance = comparator.measure_distance(round);
+        let attempt = Attempt {
+            view: view.clone(),
+            distance,
+            changed_values: if distance > 0 {
+                comparator.list_changed_values(round)
+            } else {
+                Vec::new()
+            },
+            commits: counterparts.own.clone(),
+            reads: execution.reads.clone(),
+        };
+        tracing::trace!(
+            "request {} has distance {distance} and {:?} on {view:?}",
+            round.production.capture.header.id,
+            attempt.commits
+        );
+        (attempt, Outcome { view, execution, counterparts, distance })
+    }
+
+    /// Starts `search` with an `execution` on `view`, and returns its best attempt.
+    async fn search_state(
+        &self,
+        search: &mut StateSearch,
+        view: View,
+        execution: Execution,
+    ) -> Result<Outcome, ReplayError> {
+        let (attempt, mut best) = self.assess_execution(view, execution);
+        search.add_attempt(attempt);
+        let (engine, mut is_wide) = (self.engine, false);
+        let (routes, route) = (&engine.context.routes, self.subject.route);
+        while let Some(view) = engine.production.read_history(|it| search.propose_view(it)) {
+            if search.attempt_count() == NARROW_ATTEMPT_COUNT && !search.is_reproduced() {
+                is_wide = routes.borrow_mut().get_mut(route).wide_searches.try_acquire();
+                if !is_wide {
+                    break;
+                }
+            }
+            let mut execution = self.execute_again(&view, 0, AllowedHistory::Any).await?;
+            // The process has answered from what it cached on another state.
+            if execution.reads.tables.is_empty() && !best.execution.reads.tables.is_empty() {
+                execution = self.execute_again(&view, 0, AllowedHistory::OtherRoutes).await?;
+            }
+            let execution = Box::pin(self.rule_out_memory(&best, &view, execution)).await?;
+            let (attempt, outcome) = self.assess_execution(view, execution);
+            if search.add_attempt(attempt) {
+                best = outcome;
+            }
+        }
+        if is_wide || (search.attempt_count() > 1 && search.is_reproduced()) {
+            routes.borrow_mut().get_mut(route).wide_searches.record_attempt(search.is_reproduced());
+        }
+        Ok(best)
+    }
+
+    /// Executes the other form of the request, if it has one, and keeps the form whose execution ranks higher.
+    async fn try_alternative(
+        &mut self,
+        view: &View,
+        best: &mut Execution,
+    ) -> Result<(), ReplayError> {
+        let (context, identifiers) = (&self.engine.context, &mut self.identifiers.messages);
+        let Some(prepared) = prepare_alternative(context, &self.prepared, &best.round, identifiers)
+        else {
+            return Ok(());
+        };
+        let original = std::mem::replace(&mut self.prepared, prepared);
+        let Engine { pool, production, .. } = self.engine;
+        let lease = pool.lease_spare_pair(production, AllowedHistory::Any, self.subject).await?;
+        let mut execution = lease.pair.execute(self.build_input(view, 0)).await?;
+        if has_executed_forgery(&self.prepared, &execution.round) {
+            lease.pair.restart_services();
+        }
+        drop(lease);
+        self.remove_job_effects(view, &mut execution).await?;
+        let rank = rank_round(&context.comparator, &self.prepared, &execution.round);
+        match rank > rank_round(&context.comparator, &original, &best.round) {
+            true => *best = execution,
+            false => self.prepared = original,
+        }
+        if self.prepared.signature != SignatureChoice::Likeliest {
+            let id = self.subject.production.capture.header.id;
+            self.session.borrow_mut().record_signature(id, self.prepared.signature);
+        }
+        Ok(())
+    }
+}

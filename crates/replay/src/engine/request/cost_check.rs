@@ -1,0 +1,97 @@
+//! Summarizes a request's cost, and repeats the request to confirm an increase.
+
+use shadowtee_verdict::{ConfirmedIncrease, CostMetric, MetricSummary, RequestCost, Side};
+
+use super::{Outcome, RequestReplay};
+use crate::ReplayError;
+use crate::engine::costs::is_consistent_increase;
+use crate::engine::pair::Execution;
+use crate::engine::pool::AllowedHistory;
+
+/// A confirmation uses a pair that is likely running, and then this many that have not executed the request.
+/// Those rule out a choice that each process makes once.
+const FURTHER_PAIR_COUNT: usize = 5;
+/// Each pair executes the request this often, after an execution that fills its caches.
+const MEASUREMENTS_PER_PAIR: usize = 2;
+
+fn get_control_status(execution: &Execution) -> Option<u16> {
+    execution.round.control.outcome.response().map(|response| response.status)
+}
+
+impl RequestReplay<'_> {
+    pub(super) async fn check_cost(&self, outcome: &Outcome) -> Result<RequestCost, ReplayError> {
+        let (profile, route, execution) =
+            (&self.engine.costs, self.subject.route, &outcome.execution);
+        profile.borrow_mut().learn_background_statements(execution);
+        let is_cold = execution.costs.iter().any(|cost| cost.is_cold);
+        let mut metrics = Vec::with_capacity(CostMetric::ALL.len());
+        for &metric in CostMetric::ALL.iter().filter(|metric| metric.is_exact() || !is_cold) {
+            let Some(values) = profile.borrow().get_values(metric, execution) else { continue };
+            let mut summary = MetricSummary::from_request(metric, values);
+            if profile.borrow_mut().get_history(route, metric).add_request(metric, &summary) {
+                let result = Box::pin(self.confirm_increase(metric, outcome)).await;
+                let is_confirmed = matches!(result, Ok(Some(_)));
+                profile.borrow_mut().get_history(route, metric).record_attempt(is_confirmed);
+                summary.confirmed_increase = result?.map(Box::new);
+            }
+            metrics.push((metric, summary));
+        }
+        let latencies = [execution.round.candidate.latency, execution.round.control.latency];
+        Ok(RequestCost { metrics, latencies, is_cold })
+    }
+
+    async fn confirm_increase(
+        &self,
+        metric: CostMetric,
+        first: &Outcome,
+    ) -> Result<Option<ConfirmedIncrease>, ReplayError> {
+        let (profile, mut executions) = (&self.engine.costs, Vec::new());
+        let further_pairs = [AllowedHistory::OtherRequests; FURTHER_PAIR_COUNT];
+        let mut values = Vec::new();
+        for allowed in [AllowedHistory::Any].into_iter().chain(further_pairs) {
+            executions.extend(self.measure_on_spare_pair(metric, first, allowed).await?);
+            let all_executions = [&first.execution].into_iter().chain(&executions);
+            // A side without a value has no increase.
+            let get_values = |it| profile.borrow().get_values(metric, it).unwrap_or_default();
+            values = all_executions.map(get_values).collect();
+            if !is_consistent_increase(metric, &values) {
+                return Ok(None);
+            }
+        }
+        let scrub_statement =
+            |(text, values)| (self.engine.context.scrub_output(Side::Candidate, text), values);
+        Ok(executions.last().zip(values.pop()).map(|(last, values)| ConfirmedIncrease {
+            request_id: self.subject.production.capture.header.id,
+            values,
+            statement: profile.borrow().find_largest_increase(metric, last).map(scrub_statement),
+        }))
+    }
+
+    /// Returns the measured executions of one pair with the `allowed` history.
+    async fn measure_on_spare_pair(
+        &self,
+        metric: CostMetric,
+        first: &Outcome,
+        allowed: AllowedHistory,
+    ) -> Result<Vec<Execution>, ReplayError> {
+        let (engine, view, mut executions) = (self.engine, &first.view, Vec::new());
+        let lease = engine.pool.lease_spare_pair(&engine.production, allowed, self.subject).await?;
+        for _ in 0..=MEASUREMENTS_PER_PAIR {
+            let execution = lease.pair.execute(self.build_input(view, 0)).await?;
+            engine.costs.borrow_mut().learn_background_statements(&execution);
+            executions.push(execution);
+        }
+        drop(lease);
+        executions.remove(0);
+        // The service keeps the request's session in memory, or remembers the request.
+        if get_control_status(&executions[0]) != get_control_status(&first.execution) {
+            return Ok(vec![Box::pin(self.execute_with_history(view, 0, allowed)).await?]);
+        }
+        if metric == CostMetric::Calls {
+            for execution in &mut executions {
+                self.remove_job_effects(view, execution).await?;
+            }
+        }
+        Ok(executions)
+    }
+}

@@ -1,0 +1,119 @@
+//! Lets a session continue while the call window of its request is open, and revises the verdict if the request
+//! turns out to have a later effect.
+
+use std::cell::RefCell;
+
+use crate::partition::ComparedRequest;
+use futures::future::OptionFuture;
+use shadowtee_diff::Reexecution;
+use shadowtee_verdict::{Channel, InconclusiveReason, RequestCost, VerdictKind};
+
+use super::RequestReplay;
+use super::first_execution::EffectCounts;
+use crate::ReplayError;
+use crate::engine::open_windows::OpenWindow;
+use crate::engine::pair::Execution;
+use crate::engine::search::View;
+use crate::engine::{Engine, SessionMemory};
+use crate::subject::Subject;
+
+/// What a request holds beside its bodies and its session's rows.
+const HELD_REQUEST_BYTES: usize = 16 << 10;
+/// It holds each body as production's and as each side's.
+const HELD_BODY_COUNT: usize = 4;
+const HELD_ROW_BYTES: usize = 512;
+
+impl Engine {
+    /// Returns what `conclude` makes of the rounds and cost of `subject`, or `None` if that cannot be sent.
+    ///
+    /// It calls `release` once the session's next request may start, which can be long before it returns. Without
+    /// `release`, the request finishes its own window.
+    pub(in crate::engine) async fn decide_request(
+        &self,
+        (subject, session): (&Subject, &RefCell<SessionMemory>),
+        discontinuity: Option<InconclusiveReason>,
+        conclude: impl Fn((Reexecution, RequestCost)) -> Box<ComparedRequest>,
+        release: Option<&dyn Fn()>,
+    ) -> Result<Option<Box<ComparedRequest>>, ReplayError> {
+        let first_request_guard = self.register_first_request(subject);
+        Box::pin(self.prepare_session(subject, session)).await?;
+        let Some(mut replay) = RequestReplay::prepare(self, subject, session).await? else {
+            return Ok(None);
+        };
+        let search = replay.create_search();
+        let view = search.first_view().clone();
+        let held_byte_count = release.map(|_| {
+            HELD_REQUEST_BYTES
+                + subject.request.get_decoded_size() * HELD_BODY_COUNT
+                + session.borrow().count_rows() * HELD_ROW_BYTES
+        });
+        let (execution, open_window, has_failed) =
+            Box::pin(replay.execute_watched(&view, held_byte_count)).await?;
+        let earlier_session = open_window.is_some().then(|| session.clone());
+        let held_window = open_window.map(|window| {
+            (
+                window,
+                EffectCounts::new(&execution),
+                self.context.comparator.measure_distance(&execution.round),
+            )
+        });
+        let decide = async {
+            let rounds = Box::pin(replay.decide(search, execution, has_failed, discontinuity));
+            let (rounds, cost) = rounds.await?;
+            let result = conclude((rounds, cost.clone()));
+            drop(first_request_guard);
+            release.filter(|_| earlier_session.is_some()).inspect(|release| release());
+            Ok((result, cost))
+        };
+        // The request with the unknown effect waits for this check, and `decide` may wait for that request.
+        let check = held_window
+            .zip(earlier_session.as_ref())
+            .map(|(window, session)| self.check_window((subject, session), &view, window));
+        let ((result, cost), late) =
+            futures::try_join!(decide, async { OptionFuture::from(check).await.transpose() })?;
+        let Some((replay, execution)) = late.flatten() else { return Ok(Some(result)) };
+        let search = replay.create_search();
+        let rounds = Box::pin(replay.decide(search, execution, false, discontinuity));
+        let revised = conclude((rounds.await?.0, cost));
+        // No late effect explains a response, and the revision's pair lacks what the serving one remembers.
+        let (first, is_blamed) =
+            (&result.comparison.verdict, revised.comparison.verdict.kind == VerdictKind::Mismatch);
+        let has_wrong_response =
+            matches!(
+                first.kind,
+                VerdictKind::Mismatch
+                    | VerdictKind::Inconclusive(InconclusiveReason::NotReproduced)
+            ) && first.differences.iter().any(|difference| difference.channel == Channel::Response);
+        Ok(Some(if has_wrong_response && !is_blamed { result } else { revised }))
+    }
+
+    /// Waits until the request's window has passed. Returns an execution with a window of its own, if that has
+    /// more effects than the first one, which had `counts` and `distance`. `session` is as the request found it.
+    async fn check_window<'a>(
+        &'a self,
+        (subject, session): (&'a Subject, &'a RefCell<SessionMemory>),
+        view: &View,
+        (window, counts, distance): (OpenWindow, EffectCounts, usize),
+    ) -> Result<Option<(Box<RequestReplay<'a>>, Execution)>, ReplayError> {
+        let Ok(suspicion) = window.await else { return Ok(None) };
+        let Some(replay) = Box::pin(RequestReplay::prepare(self, subject, session)).await? else {
+            return Ok(None);
+        };
+        let replay = Box::new(RequestReplay { key_writer: None, is_revision: true, ..replay });
+        let mut execution = Box::pin(replay.execute_alone(view)).await?;
+        // Without its session's earlier requests, it has taken another path.
+        if self.context.comparator.measure_distance(&execution.round) > distance
+            && !self.context.is_keyless(&subject.request)
+        {
+            replay.needs_history.set(Some(true));
+            execution = Box::pin(replay.execute_alone(view)).await?;
+        }
+        if !counts.is_exceeded_by(&execution) {
+            return Ok(None);
+        }
+        _ = suspicion.try_send(());
+        let execution = Box::pin(replay.rule_out_stale_session(view, execution)).await?;
+        replay.plan_further_windows(&execution, true);
+        Ok(Some((replay, execution)))
+    }
+}

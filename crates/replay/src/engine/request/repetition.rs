@@ -1,0 +1,356 @@
+//! Repeats a session's earlier requests without verdicts, for a service that keeps its state in memory.
+//!
+//! That is needed on a pair that replaces the session's, and in the further rounds of a request. It can also
+//! mislead a cache, since old states are not retained. So it happens only once a result has depended on it.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use shadowtee_capture::Timestamp;
+
+use super::session_rows::LoadedRows;
+use super::{Outcome, RequestReplay};
+use crate::ReplayError;
+use crate::context::RunContext;
+use crate::engine::pair::{Execution, ExecutorPair};
+use crate::engine::pool::AllowedHistory;
+use crate::engine::production::RETENTION;
+use crate::engine::search::View;
+use crate::engine::{Engine, SessionMemory};
+use crate::history::fetch_histories;
+use crate::intake::RecordedRequest;
+use crate::run_log::RunLog;
+use crate::subject::Subject;
+
+/// How an execution differs from production and between the sides. Less is better.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rating {
+    /// The control's distance, whether it has an unmatched write, and how many of its written values differ.
+    pub control: (usize, bool, usize),
+    pub candidate_difference_count: usize,
+}
+
+impl RunContext {
+    pub fn get_log(&self) -> RunLog {
+        RunLog { client: self.host.log.clone(), call_window: self.run.spec.replay.call_window }
+    }
+}
+
+impl Engine {
+    /// Returns the requests of the session of `subject` that precede it.
+    pub(in crate::engine) async fn fetch_earlier_requests(
+        &self,
+        subject: &Subject,
+    ) -> Result<Vec<RecordedRequest>, ReplayError> {
+        if let Some(inputs) = &self.context.local_inputs {
+            return Ok(inputs.list_earlier_requests(subject));
+        } else if self.context.is_keyless(&subject.request) {
+            return Ok(Vec::new());
+        }
+        let (log, limits) = (self.context.get_log(), (&self.context.run.spec.replay).into());
+        let cursor = subject.get_end() - Duration::from_nanos(1);
+        let histories = fetch_histories(&log, limits, &[&subject.request], cursor).await?;
+        let requests = histories.into_values().flat_map(|history| history.requests);
+        Ok(requests.filter(|it| !subject.poison_requests.contains(&it.record.header.id)).collect())
+    }
+
+    /// Executes `requests` once, on `pair` or else on the session's serving pair. The session's next
+    /// request ended at `next_time`.
+    pub(in crate::engine) async fn repeat_requests(
+        &self,
+        (requests, next_time): (&[RecordedRequest], Timestamp),
+        session: &RefCell<SessionMemory>,
+        pair: Option<&ExecutorPair>,
+    ) -> Result<(), ReplayError> {
+        let (context, production, log) = (&self.context, &self.production, self.context.get_log());
+        // Nothing would undo the writes that the snapshot has already.
+        let generation = production.generation.as_ref().filter(|_| !production.has_change_log());
+        let snapshot_time = generation.map(|generation| generation.timestamp);
+        for request in requests.iter().filter(|it| Some(it.timestamp()) > snapshot_time) {
+            let Some(subject) = Subject::load(context, &log, request).await? else { continue };
+            let Some(replay) = RequestReplay::prepare(self, &subject, session).await? else {
+                continue;
+            };
+            match Box::pin(replay.repeat(next_time - RETENTION, pair)).await {
+                // Only its own route needs another source of state.
+                Err(ReplayError::Fallback(_)) => {}
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Executes `subject` on the state that it saw, for the differences that it leaves.
+    pub(in crate::engine) async fn repeat_with_search(
+        &self,
+        subject: &Subject,
+        session: &RefCell<SessionMemory>,
+    ) -> Result<(), ReplayError> {
+        let repeat = async |engine: &Self, session: &RefCell<SessionMemory>| {
+            let Some(mut replay) = RequestReplay::prepare(engine, subject, session).await? else {
+                return Ok(());
+            };
+            let mut search = replay.create_search();
+            let view = search.first_view().clone();
+            let execution = replay.execute_first(&view, None).await?.0;
+            engine.check_serving_processes(session);
+            let best = replay.search_state(&mut search, view, execution).await?;
+            replay.publish_keys(&best.execution);
+            replay.record_writes(&best, replay.rate_outcome(&best).candidate_difference_count == 0);
+            Ok(())
+        };
+        Box::pin(self.execute_with_fallback(subject, session, repeat)).await
+    }
+
+    /// Moves `session` to another serving pair if its own lacks some of its requests, and that can matter.
+    pub(in crate::engine) async fn prepare_session(
+        &self,
+        subject: &Subject,
+        session: &RefCell<SessionMemory>,
+    ) -> Result<(), ReplayError> {
+        if session.borrow().has_deferred_differences() && self.wait_for_states(subject).await? {
+            let (mut session, mut shared) = (session.borrow_mut(), self.shared_rows.borrow_mut());
+            self.production.read_history(|history| session.resume_following(&mut shared, history));
+        }
+        self.check_serving_processes(session);
+        if !self.has_sessions_in_memory.get() || !session.borrow().placement.is_incomplete {
+            return Ok(());
+        }
+        let requests = self.fetch_earlier_requests(subject).await?;
+        let processes = session.borrow().placement.processes.clone();
+        let pair_index = Some(self.pool.assign_unused_pair(&processes).await);
+        session.borrow_mut().restart_on_pair(pair_index);
+        self.repeat_requests((&requests, subject.get_end()), session, None).await
+    }
+
+    /// Returns the index of the serving pair of `session`, which it assigns if necessary.
+    pub(super) fn get_serving_pair(&self, session: &RefCell<SessionMemory>) -> usize {
+        let assign_pair = || self.pool.assign_pair();
+        let index = *session.borrow_mut().placement.pair_index.get_or_insert_with(assign_pair);
+        self.check_serving_processes(session);
+        index
+    }
+
+    /// Takes account of a restart of the session's serving processes.
+    pub(super) fn check_serving_processes(&self, session: &RefCell<SessionMemory>) {
+        let placement = &mut session.borrow_mut().placement;
+        if let Some(index) = placement.pair_index {
+            placement.record_processes(self.pool.identify_processes(index));
+        }
+    }
+}
+
+impl RequestReplay<'_> {
+    /// Executes the request for what it leaves behind. Only the states from `horizon` on are available.
+    async fn repeat(
+        mut self,
+        horizon: Timestamp,
+        pair: Option<&ExecutorPair>,
+    ) -> Result<(), ReplayError> {
+        let mut view = self.create_search().first_view().clone();
+        if self.subject.get_start() < horizon {
+            let state = self.engine.production.describe_branch(horizon).state;
+            (view, self.has_states) = (View { state, time: view.time, ..View::default() }, false);
+        }
+        let execution = match pair {
+            Some(pair) => pair.execute(self.build_input(&view, 0)).await?,
+            None => self.execute_first(&view, None).await?.0,
+        };
+        self.engine.check_serving_processes(self.session);
+        self.publish_keys(&execution);
+        self.record_own_writes(&self.assess_execution(view, execution).1);
+        Ok(())
+    }
+
+    /// Executes the request after its session's earlier ones, on processes that knew none of them.
+    pub(super) async fn execute_with_history(
+        &self,
+        view: &View,
+        input_id: u64,
+        allowed: AllowedHistory,
+    ) -> Result<Execution, ReplayError> {
+        let (engine, subject) = (self.engine, self.subject);
+        let requests = engine.fetch_earlier_requests(subject).await?;
+        let session = RefCell::new(self.session.borrow().create_for_repetition());
+        let (owner, needs_restart) =
+            ((subject.request.session, view.time), allowed != AllowedHistory::Any);
+        let (pair, guard) =
+            engine.pool.lock_session_pair(&engine.production, owner, needs_restart).await?;
+        engine.repeat_requests((&requests, subject.get_end()), &session, Some(pair)).await?;
+        session.borrow_mut().use_derived_values(&subject.production);
+        let prepared = self.prepare_in_session(&session);
+        let replay = prepared.as_ref().unwrap_or(self);
+        let mut execution = pair.execute(replay.build_input(view, input_id)).await?;
+        drop(guard);
+        execution.round.input_id = input_id;
+        self.remove_job_effects(view, &mut execution).await?;
+        Ok(execution)
+    }
+
+    /// Returns this request as a part of `session`, which is a repetition of its own.
+    fn prepare_in_session<'b>(
+        &'b self,
+        session: &'b RefCell<SessionMemory>,
+    ) -> Option<RequestReplay<'b>> {
+        let (engine, subject) = (self.engine, self.subject);
+        let mut identifiers = session.borrow().identifiers.clone();
+        let capture = &subject.production.capture;
+        let signature = self.prepared.signature;
+        let prepared =
+            engine.context.prepare_request(capture, &mut identifiers.messages, signature)?;
+        let sequence_offset = self.rows.sequence_offset.max(session.borrow().sequence_offset);
+        Some(RequestReplay {
+            session,
+            identifiers,
+            prepared,
+            keys: engine.keys.create_view(&session.borrow().keys, subject.get_start()),
+            key_writer: None,
+            rows: LoadedRows { sequence_offset, ..self.rows.clone() },
+            needs_history: self.needs_history.clone(),
+            window: self.window.clone(),
+            own_job_shapes: self.own_job_shapes.clone(),
+            ..*self
+        })
+    }
+
+    pub(super) fn rate_outcome(&self, outcome: &Outcome) -> Rating {
+        let (commits, round) = (&outcome.counterparts.own, &outcome.execution.round);
+        Rating {
+            control: (outcome.distance, commits.has_unmatched_write, commits.difference_count),
+            candidate_difference_count: self.engine.context.comparator.count_regressions(round),
+        }
+    }
+
+    pub(super) fn rate_execution(&self, view: &View, execution: Execution) -> (Rating, Execution) {
+        let (_, outcome) = self.assess_execution(view.clone(), execution);
+        (self.rate_outcome(&outcome), outcome.execution)
+    }
+
+    /// Whether the candidate has as many differences as in `rating` on a spare pair. Otherwise its serving process
+    /// is their cause, and no other input explains them.
+    pub(super) async fn is_independent_of_process(
+        &self,
+        view: &View,
+        rating: Rating,
+    ) -> Result<bool, ReplayError> {
+        let execution = self.execute_again(view, 0, AllowedHistory::Any).await?;
+        Ok(self.rate_execution(view, execution).0 >= rating)
+    }
+
+    /// Returns `execution`, or a better one after the earlier requests that the serving pair has not executed.
+    pub(super) async fn try_history(
+        &self,
+        view: &View,
+        execution: Execution,
+    ) -> Result<Execution, ReplayError> {
+        if !self.session.borrow().placement.is_incomplete || self.needs_history.get().is_some() {
+            return Ok(execution);
+        }
+        let (rating, execution) = self.rate_execution(view, execution);
+        if rating.control.0 == 0 && !rating.control.1 && rating.candidate_difference_count == 0 {
+            return Ok(execution);
+        }
+        let other = self.execute_with_history(view, 0, AllowedHistory::Any).await?;
+        let (other_rating, other) = self.rate_execution(view, other);
+        if other_rating >= rating
+            || (other_rating.control == rating.control
+                && !self.is_independent_of_process(view, rating).await?)
+        {
+            return Ok(execution);
+        }
+        tracing::debug!("the service keeps sessions in memory");
+        self.engine.has_sessions_in_memory.set(true);
+        self.needs_history.set(Some(true));
+        Ok(other)
+    }
+
+    /// Returns `execution`, unless it is nearer to production than `best` on the same rows only because its spare
+    /// pair has executed the request before.
+    pub(super) async fn rule_out_memory(
+        &self,
+        best: &Outcome,
+        view: &View,
+        execution: Execution,
+    ) -> Result<Execution, ReplayError> {
+        let comparator = &self.engine.context.comparator;
+        let distance = comparator.measure_distance(&execution.round);
+        if distance >= best.distance
+            || (View { time: best.view.time, ..view.clone() }) != best.view
+            || self.needs_history.get() == Some(true)
+            || comparator.differ_only_by_chance([&execution.round, &best.execution.round])
+            || !self.use_route(|route| route.memory_checks.try_acquire())
+        {
+            return Ok(execution);
+        }
+        let other = self.execute_with_history(view, 0, AllowedHistory::Any).await?;
+        let is_remembered = comparator.measure_distance(&other.round) > distance;
+        self.use_route(|route| route.memory_checks.record_attempt(is_remembered));
+        self.needs_history.update(|needs| is_remembered.then_some(true).or(needs));
+        Ok(if is_remembered { other } else { execution })
+    }
+
+    /// Returns `execution`, which replaces the first one, or a better one after the session's earlier requests. Its
+    /// spare pair may have cached the session as it was at another time.
+    pub(super) async fn rule_out_stale_session(
+        &self,
+        view: &View,
+        execution: Execution,
+    ) -> Result<Execution, ReplayError> {
+        let context = &self.engine.context;
+        let distance = context.comparator.measure_distance(&execution.round);
+        if distance == 0
+            || self.needs_history.get().is_some()
+            || context.is_keyless(&self.subject.request)
+            || !self.use_route(|route| route.session_checks.try_acquire())
+        {
+            return Ok(execution);
+        }
+        let other = Box::pin(self.execute_with_history(view, 0, AllowedHistory::Any)).await?;
+        let is_nearer = context.comparator.measure_distance(&other.round) < distance;
+        self.use_route(|route| route.session_checks.record_attempt(is_nearer));
+        self.needs_history.set(is_nearer.then_some(true));
+        Ok(if is_nearer { other } else { execution })
+    }
+
+    /// Executes a further round of `first`. A spare pair that gives another result may lack the session's earlier
+    /// requests, or remember an earlier round.
+    pub(super) async fn execute_round(
+        &self,
+        first: &Outcome,
+        (view, input_id): (&View, u64),
+        allowed: AllowedHistory,
+    ) -> Result<Execution, ReplayError> {
+        let execution = self.execute_again(view, input_id, allowed).await?;
+        if self.needs_history.get() == Some(false) {
+            return Ok(execution);
+        }
+        let (comparator, expected) = (&self.engine.context.comparator, self.rate_outcome(first));
+        let compare_with_first = |execution| {
+            let (rating, execution) = self.rate_execution(view, execution);
+            let rounds = [&execution.round, &first.execution.round];
+            let is_equal = (rating == expected
+                && (first.distance == 0 || comparator.is_control_repeated(rounds[0], rounds[1])))
+                || (rating.control.1 == expected.control.1
+                    && comparator.differ_only_by_chance(rounds));
+            (is_equal, rating, execution)
+        };
+        let (is_equal, rating, execution) = compare_with_first(execution);
+        if is_equal {
+            return Ok(execution);
+        }
+        if self.needs_history.get() == Some(true) {
+            // The earlier requests may have seemed to help by chance.
+            if rating.control > expected.control {
+                self.needs_history.set(None);
+            }
+            return Ok(execution);
+        }
+        let other = Box::pin(self.execute_with_history(view, input_id, allowed)).await?;
+        let (is_equal, other_rating, other) = compare_with_first(other);
+        // A failure of the candidate may not recur, so the control alone can show the need.
+        let needs_history = is_equal
+            || (other_rating.control == expected.control && rating.control != expected.control);
+        self.needs_history.set(Some(needs_history));
+        Ok(if needs_history { other } else { execution })
+    }
+}

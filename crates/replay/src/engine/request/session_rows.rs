@@ -1,0 +1,401 @@
+//! Chooses the patched rows and the identifiers that a request sees, and records what it leaves behind.
+
+use std::collections::hash_map::Entry;
+use std::time::Duration;
+
+use shadowtee_capture::{RowChange, RowOperation, Timestamp};
+use shadowtee_diff::{RowDifference, SessionIdentifiers};
+use shadowtee_state::PatchOperation;
+use shadowtee_verdict::Side;
+use tokio::time::timeout;
+
+use super::repetition::Rating;
+use super::{Outcome, RequestReplay};
+use crate::ReplayError;
+use crate::credentials::SignatureChoice;
+use crate::engine::differences::{generates_key, list_differences};
+use crate::engine::own_identifiers::learn_own_identifiers;
+use crate::engine::pair::Execution;
+use crate::engine::patch::{
+    Patch, Position, TableId, get_change, identify_table, split_difference,
+};
+use crate::engine::pool::AllowedHistory;
+use crate::engine::search::View;
+use crate::engine::shared_rows::{Selection, SharedRows, list_terms};
+use crate::engine::words::{list_request_texts, list_texts};
+use crate::engine::{Engine, PendingGuard, SessionMemory};
+use crate::subject::Subject;
+
+/// How long a request waits for the writes of earlier ones. They may be waiting for memory that it holds.
+pub(super) const WRITER_TIMEOUT: Duration = Duration::from_mins(1);
+
+/// The patched rows that a request's executions load, besides its session's own writes.
+#[derive(Clone, Default)]
+pub(super) struct LoadedRows {
+    /// Indexed by side.
+    pub patches: [Patch; 2],
+    pub sequence_offset: u64,
+}
+
+impl Execution {
+    /// Lists the tables that either side has read.
+    pub(super) fn list_read_tables(&self) -> Vec<TableId> {
+        let tables = self.reads.tables.iter().chain(&self.candidate_tables);
+        let mut ids = Vec::from_iter(tables.map(|table| identify_table(table)));
+        ids.sort_unstable();
+        ids.dedup();
+        ids
+    }
+}
+
+impl Engine {
+    /// Adds the other engines' differences through `time` to the shared rows.
+    pub(in crate::engine) fn import_differences(&self, time: Timestamp) {
+        if let Some(feed) = &self.difference_feed {
+            self.production.read_history(|history| {
+                let time = time.min(history.complete_through());
+                feed.import_differences(&mut self.shared_rows.borrow_mut(), history, time);
+            });
+        }
+    }
+
+    /// Returns a guard if `subject` is the first request of its route.
+    pub(in crate::engine) fn register_first_request(
+        &self,
+        subject: &Subject,
+    ) -> Option<PendingGuard> {
+        let mut read_tables = self.read_tables.borrow_mut();
+        let Entry::Vacant(entry) = read_tables.entry(subject.route) else { return None };
+        entry.insert(Vec::new());
+        Some(self.first_requests.add_request(&subject.request.record.header))
+    }
+}
+
+impl LoadedRows {
+    /// Adds the current versions in `shared` of the rows that only `other` has.
+    pub fn keep_rows_of(&mut self, other: &Self, shared: &SharedRows) {
+        for ((patch, other), source) in
+            self.patches.iter_mut().zip(&other.patches).zip(&shared.patches)
+        {
+            for id in other.list_row_ids() {
+                if !patch.has_row(id) {
+                    patch.copy_row(source, id);
+                }
+            }
+        }
+    }
+
+    /// Takes the differences of `session`, and other sessions' rows in the tables that the route has read.
+    pub fn select(
+        engine: &Engine,
+        subject: &Subject,
+        session: &SessionMemory,
+        selection: Selection,
+    ) -> Self {
+        engine.import_differences(subject.get_end());
+        let (shared, read_tables) = (engine.shared_rows.borrow(), engine.read_tables.borrow());
+        let tables = read_tables.get(&subject.route).map_or(&[][..], Vec::as_slice);
+        let mut ids = Vec::new();
+        if tables.iter().any(|&table| shared.has_table(table)) {
+            let texts = list_texts(&subject.production);
+            let mut terms = Vec::from_iter(texts.iter().flat_map(|text| list_terms(text)));
+            terms.sort_unstable();
+            terms.dedup();
+            ids = shared.select_rows(tables, &terms, selection);
+        }
+        let sequence_offset = session.sequence_offset.max(shared.sequence_offset);
+        Self { patches: session.collect_rows(&shared, &ids), sequence_offset }
+    }
+}
+
+/// Returns `change` as other sessions see it without a change log. Every request may change a counter or a time,
+/// and sharing those would execute all requests in series.
+fn get_shared_part(change: &RowChange) -> Option<RowChange> {
+    let mut shared = change.clone();
+    let values = shared.new_values.iter_mut().zip(&change.old_values);
+    for ((new, old), column) in values.zip(&change.table.columns) {
+        let is_number = matches!(&*column.type_name, "smallint" | "integer" | "bigint" | "numeric");
+        if is_number || column.is_key || column.type_name.starts_with("time") {
+            new.clone_from(old);
+        }
+    }
+    let is_shared = matches!(change.operation, RowOperation::Update | RowOperation::Delete);
+    (is_shared && shared.old_values != shared.new_values).then_some(shared)
+}
+
+impl RequestReplay<'_> {
+    pub(super) fn get_position(&self, view: &View) -> Position {
+        Position { state: view.state, time: self.subject.get_end() }
+    }
+
+    pub(super) fn list_patch(&self, side: Side, view: &View) -> Vec<PatchOperation> {
+        self.session.borrow().list_operations(side, &self.rows.patches, self.get_position(view))
+    }
+
+    /// Returns the first `execution`, or a repetition with inputs that the request more likely had.
+    pub(super) async fn choose_session_inputs(
+        &mut self,
+        view: &View,
+        execution: Execution,
+    ) -> Result<Execution, ReplayError> {
+        let execution = self.choose_rows(view, execution).await?;
+        let execution = self.choose_identifiers(view, execution).await?;
+        self.try_history(view, execution).await
+    }
+
+    /// Whether `rows` give an execution on `view` other rows in `tables` than the loaded ones do.
+    pub(super) fn has_other_rows(
+        &self,
+        rows: &LoadedRows,
+        view: &View,
+        tables: &[TableId],
+    ) -> bool {
+        let patches = [&self.rows.patches, &rows.patches];
+        !self.session.borrow().are_rows_equal(patches, self.get_position(view), tables)
+    }
+
+    /// Requests are executed without waiting for each other, so an earlier one may since have patched a row.
+    async fn choose_rows(
+        &mut self,
+        view: &View,
+        mut execution: Execution,
+    ) -> Result<Execution, ReplayError> {
+        let (engine, start) = (self.engine, self.subject.get_start());
+        if let Some(feed) = &engine.difference_feed
+            && !engine.shared_rows.borrow().is_empty()
+        {
+            feed.limit_lead(start).await;
+        }
+        let tables = execution.list_read_tables();
+        if tables.is_empty() {
+            return Ok(execution);
+        }
+        {
+            let mut read_tables = engine.read_tables.borrow_mut();
+            let known = read_tables.entry(self.subject.route).or_default();
+            tables.iter().for_each(|table| known.extend((!known.contains(table)).then_some(table)));
+        }
+        _ = timeout(WRITER_TIMEOUT, engine.first_requests.wait_for_earlier(start)).await;
+        engine.import_differences(self.subject.get_end());
+        if !tables.iter().any(|&table| engine.shared_rows.borrow().has_table(table)) {
+            return Ok(execution);
+        }
+        _ = timeout(WRITER_TIMEOUT, self.subject.pending_requests.wait_for_earlier(start)).await;
+        for selection in [Selection::Related, Selection::Recent] {
+            if selection == Selection::Recent && !self.may_need_more_rows(&execution) {
+                break;
+            }
+            let rows = LoadedRows::select(engine, self.subject, &self.session.borrow(), selection);
+            execution = self.prefer_rows(view, execution, rows).await?;
+        }
+        // Without a change log, the shared rows are only a part of what other sessions wrote.
+        if !self.has_states && engine.context.comparator.measure_distance(&execution.round) > 0 {
+            execution = self.prefer_rows(view, execution, self.select_own_rows()).await?;
+        }
+        Ok(execution)
+    }
+
+    fn may_need_more_rows(&self, execution: &Execution) -> bool {
+        let (comparator, round) = (&self.engine.context.comparator, &execution.round);
+        match self.has_states {
+            true if comparator.count_regressions(round) == 0 => false,
+            true => {
+                let fields = comparator.list_side_differences(round);
+                self.use_dependence(|it| it.may_depend(&fields))
+            }
+            false => comparator.count_regressions(round) + comparator.measure_distance(round) > 0,
+        }
+    }
+
+    pub(super) fn select_own_rows(&self) -> LoadedRows {
+        let patches = self.session.borrow().collect_rows(&self.engine.shared_rows.borrow(), &[]);
+        LoadedRows { patches, ..self.rows }
+    }
+
+    /// Returns `execution`, or a repetition on `rows` if [`Self::try_rows`] keeps them.
+    async fn prefer_rows(
+        &mut self,
+        view: &View,
+        execution: Execution,
+        rows: LoadedRows,
+    ) -> Result<Execution, ReplayError> {
+        if !self.has_other_rows(&rows, view, &execution.list_read_tables()) {
+            return Ok(execution);
+        }
+        let (rating, execution) = self.rate_execution(view, execution);
+        Ok(self.try_rows(view, (rating, &execution), rows).await?.unwrap_or(execution))
+    }
+
+    /// Executes the request on `rows`. Keeps them unless the control is then further from production, or the
+    /// candidate's differences in `execution` come from its serving process.
+    pub(super) async fn try_rows(
+        &mut self,
+        view: &View,
+        (rating, execution): (Rating, &Execution),
+        rows: LoadedRows,
+    ) -> Result<Option<Execution>, ReplayError> {
+        let original = std::mem::replace(&mut self.rows, rows);
+        let other = self.execute_again(view, 0, AllowedHistory::Any).await?;
+        let (other_rating, other) = self.rate_execution(view, other);
+        let rows = std::mem::replace(&mut self.rows, original);
+        if other_rating.control.0 > rating.control.0
+            || other.has_refused_patch
+            || (other_rating.control == rating.control
+                && other_rating < rating
+                && !self.is_independent_of_process(view, rating).await?)
+        {
+            return Ok(None);
+        }
+        self.record_changed_fields([execution, &other]);
+        self.rows = rows;
+        Ok(Some(other))
+    }
+
+    /// A request with an identifier that the sides generated has got their own values. Production's rows may have
+    /// it after all, or a value that is derived from it.
+    async fn choose_identifiers(
+        &mut self,
+        view: &View,
+        execution: Execution,
+    ) -> Result<Execution, ReplayError> {
+        let (context, production) = (&self.engine.context, &self.subject.production);
+        if !self.has_states || self.identifiers.messages.mapping_count() == 0 {
+            return Ok(execution);
+        }
+        let (distance, texts) =
+            (context.comparator.measure_distance(&execution.round), list_request_texts(production));
+        let is_sent = |value: &str| !value.is_empty() && texts.iter().any(|it| it.contains(value));
+        if distance == 0 || !self.identifiers.messages.list_production_values().any(is_sent) {
+            return Ok(execution);
+        }
+        let is_nearer =
+            |other: &Execution| context.comparator.measure_distance(&other.round) < distance;
+        let mut identifiers = self.identifiers.clone();
+        identifiers.messages.retain_mappings(|value| !is_sent(value));
+        if let Some(original) = self.replace_identifiers(identifiers) {
+            let other = self.execute_again(view, 0, AllowedHistory::Any).await?;
+            if is_nearer(&other) {
+                self.session.borrow_mut().identifiers = self.identifiers.clone();
+                return Ok(other);
+            }
+            self.replace_identifiers(original);
+        }
+        let used_count = self.session.borrow().used_values.len();
+        if self.session.borrow_mut().use_derived_values(production) {
+            let other = self.execute_again(view, 0, AllowedHistory::Any).await?;
+            if is_nearer(&other) {
+                return Ok(other);
+            }
+            self.session.borrow_mut().used_values.truncate(used_count);
+        }
+        Ok(execution)
+    }
+
+    /// Returns the previous identifiers, or `None` if the request cannot be sent with `identifiers`.
+    fn replace_identifiers(
+        &mut self,
+        mut identifiers: SessionIdentifiers,
+    ) -> Option<SessionIdentifiers> {
+        let (context, capture) = (&self.engine.context, &self.subject.production.capture);
+        self.prepared = context.prepare_request(
+            capture,
+            &mut identifiers.messages,
+            SignatureChoice::Likeliest,
+        )?;
+        Some(std::mem::replace(&mut self.identifiers, identifiers))
+    }
+
+    /// Whether `change` is one that only the candidate has made to a table that production's rows lack.
+    fn is_in_added_table(&self, outcome: &Outcome, change: &RowChange) -> bool {
+        let (table, Execution { round, reads, .. }) =
+            (identify_table(&change.table), &outcome.execution);
+        let tables = round.control.list_rows().map(|row| &row.table).chain(&reads.tables);
+        !tables.map(|table| identify_table(table)).any(|other| other == table)
+    }
+
+    /// Adds to the session the identifiers and writes of `outcome` that production's rows do not represent.
+    pub(super) fn record_own_writes(&self, outcome: &Outcome) {
+        let (comparator, mut session) =
+            (&self.engine.context.comparator, self.session.borrow_mut());
+        let Outcome { view, execution: execution @ Execution { round, .. }, counterparts, .. } =
+            outcome;
+        session.sequence_offset = self.rows.sequence_offset + execution.drawn_sequence_count;
+        self.engine.production.read_history(|history| {
+            for (&side, observation) in Side::ALL.iter().zip(round.list_observations()) {
+                let is_represented = |row: &&RowChange| {
+                    self.has_states
+                        && (history.is_logged(&row.table) || self.is_in_added_table(outcome, row))
+                };
+                for row in observation.list_rows().filter(|row| !is_represented(row)) {
+                    session.add_write(side, row, (&self.rows.patches, self.get_position(view)));
+                }
+            }
+            if !self.has_states {
+                session.identifiers = comparator.learn_identifiers(round);
+                return;
+            }
+            // The session's next request need not have seen a commit that followed the response.
+            let clock_error =
+                Duration::from_micros(round.production.capture.header.clock_error_us.into());
+            let precedes_response = |index: &&usize| {
+                let transaction = history.get_transaction(**index);
+                transaction.is_some_and(|it| {
+                    it.timestamp <= self.subject.get_end() + clock_error + it.time_error
+                })
+            };
+            if let Some(index) = counterparts.own.indexes.iter().rfind(precedes_response) {
+                session.last_write = (self.subject.get_end(), index + 1);
+            }
+            let is_reproduced = outcome.distance == 0 && !counterparts.own.has_unmatched_write;
+            let learn = || learn_own_identifiers(comparator, history, round, counterparts);
+            if let Some((identifiers, values)) = is_reproduced.then(learn).flatten() {
+                session.identifiers = identifiers;
+                session.add_derived_values(values);
+            }
+        });
+    }
+
+    /// Makes the writes of `outcome` visible to later requests. `has_passed` says that the candidate's are no regression.
+    pub(super) fn record_writes(&self, outcome: &Outcome, has_passed: bool) {
+        let (Engine { context, production, shared_rows, .. }, round) =
+            (self.engine, &outcome.execution.round);
+        let updates = round.control.list_rows().filter(|_| !self.has_states);
+        let updates = updates.filter(|row| !self.session.borrow().has_inserted(row));
+        let updates = Vec::from_iter(updates.filter_map(get_shared_part));
+        self.record_own_writes(outcome);
+        let (mut session, mut shared) = (self.session.borrow_mut(), shared_rows.borrow_mut());
+        let (position, has_change_log) =
+            (self.get_position(&outcome.view), production.has_change_log());
+        for difference in updates.into_iter().map(RowDifference::Extra).flat_map(split_difference) {
+            Side::ALL
+                .iter()
+                .for_each(|&side| _ = shared.add_difference(side, position, &difference));
+        }
+        let horizon = production.read_history(|history| {
+            if has_change_log && round.list_observations().any(|it| it.list_rows().next().is_some())
+            {
+                let (round, counterparts) = ((round, position.state), &outcome.counterparts);
+                let mut differences =
+                    list_differences(&context.comparator, history, round, counterparts, has_passed);
+                differences.retain(|(_, dated)| {
+                    let change = get_change(&dated.difference);
+                    history.is_logged(&change.table) || self.is_in_added_table(outcome, change)
+                });
+                if differences
+                    .iter()
+                    .any(|(_, it)| it.is_shared && generates_key(get_change(&it.difference)))
+                {
+                    shared.sequence_offset = shared.sequence_offset.max(session.sequence_offset);
+                }
+                match self.has_states {
+                    true => session.add_differences(&mut shared, differences, position.time),
+                    false => session.defer_differences(shared.origin, differences, position.time),
+                }
+            }
+            let time = production.get_horizon();
+            Position { state: history.find_state(time), time }
+        });
+        session.remove_obsolete(horizon);
+        shared.remove_obsolete(horizon);
+    }
+}

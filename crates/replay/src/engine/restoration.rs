@@ -1,0 +1,83 @@
+//! Takes over a session whose earlier requests ran elsewhere: before a failover, a split, a rotation of its
+//! cookie or the run's start, or on an older generation.
+
+use shadowtee_capture::Timestamp;
+
+use super::Engine;
+use super::differences::fetch_attachments;
+use super::production::RETENTION;
+use crate::ReplayError;
+use crate::intake::RecordedRequest;
+use crate::session::Session;
+use crate::subject::Subject;
+
+impl Engine {
+    /// Whether it has production's rows of the time of `subject`.
+    pub async fn wait_for_states(&self, subject: &Subject) -> Result<bool, ReplayError> {
+        self.production.wait_for_states(subject.get_start()..subject.get_end()).await
+    }
+
+    pub fn has_change_log(&self) -> bool {
+        self.production.has_change_log()
+    }
+
+    /// Takes account of `history`, the requests of `session` before `next`.
+    pub async fn restore_session(
+        &self,
+        history: &[RecordedRequest],
+        next: &Subject,
+        session: &Session,
+    ) -> Result<(), ReplayError> {
+        let (context, production) = (&self.context, &self.production);
+        self.wait_for_states(next).await?;
+        let is_followed = |request: &RecordedRequest| {
+            self.has_change_log() && production.is_followed_at(request.timestamp())
+        };
+        let (followed, unfollowed) = history.split_at(history.partition_point(is_followed));
+        let (before_run, in_run) =
+            followed.split_at(followed.partition_point(|it| it.timestamp() <= context.run.start));
+        let headers = Vec::from_iter(in_run.iter().map(|request| request.record.header));
+        let mut attachments = fetch_attachments(context, &headers).await?;
+        // Production's rows have the writes of purged requests, but not the candidate's differences.
+        if session.has_purged_requests.take()
+            && let Some(oldest) = attachments.first_mut()
+        {
+            oldest.is_incomplete |= !oldest.is_first;
+        }
+        let feed = self.difference_feed.as_deref();
+        let is_imported = |dated: &_| feed.is_some_and(|feed| feed.has_difference(dated));
+        if let Some(feed) = feed
+            && attachments.iter().flat_map(|it| &it.differences).any(is_imported)
+        {
+            feed.wait_for_sync().await;
+            self.import_differences(next.get_end() + context.run.spec.replay.call_window);
+        }
+        for attachment in attachments {
+            let (mut memory, mut shared) =
+                (session.memory.borrow_mut(), self.shared_rows.borrow_mut());
+            production.read_history(|history| {
+                memory.restore_attachment(&mut shared, history, attachment, is_imported)
+            });
+        }
+        // Production's rows have what the session wrote before the run. The candidate's differences are known
+        // only for the requests whose states are retained, and are committed with the session's first verdict.
+        let (horizon, mut executed_count) = (next.get_end() - RETENTION, 0);
+        for request in before_run.iter().filter(|it| in_run.is_empty() && it.timestamp() > horizon)
+        {
+            let subject = Subject::load(context, &context.get_log(), request).await?;
+            if let Some(subject) = subject.filter(|it| it.get_start() >= horizon)
+                && self.wait_for_states(&subject).await?
+            {
+                self.repeat_with_search(&subject, &session.memory).await?;
+                executed_count += 1;
+            }
+        }
+        session.memory.borrow_mut().placement.is_incomplete |= executed_count < followed.len();
+        self.repeat_requests((unfollowed, next.get_end()), &session.memory, None).await
+    }
+
+    /// Returns what to commit with the verdict of the request of `session` that ended at `time`.
+    pub fn take_attachment(&self, session: &Session, time: Timestamp) -> Option<Vec<u8>> {
+        Some(session.memory.borrow_mut().take_attachment(time)?.encode(&self.context))
+    }
+}

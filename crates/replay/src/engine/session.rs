@@ -1,0 +1,352 @@
+//! What a session's executed requests leave for its next ones. It does no I/O.
+
+use std::rc::Rc;
+
+use foldhash::{HashMap, HashSet};
+use shadowtee_capture::{CaptureId, RowChange, RowOperation, Timestamp};
+use shadowtee_diff::{Production, RowDifference, SessionIdentifiers};
+use shadowtee_state::{ChangeHistory, PatchOperation, State};
+use shadowtee_verdict::{InconclusiveReason, Side};
+
+use super::differences::{Attachment, DatedDifference, generates_key, is_expressible};
+use super::fallback::SnapshotSession;
+use super::keys::SessionKeys;
+use super::own_identifiers::DerivedValues;
+use super::patch::{Patch, Position, RowId, TableId, get_change, identify_row};
+use super::pool::Processes;
+use super::shared_rows::SharedRows;
+use super::words::list_request_texts;
+use crate::credentials::SignatureChoice;
+
+/// Each execution loads all of a session's rows, so this bounds its cost as well as its memory.
+const MAX_ROW_COUNT: usize = 4096;
+/// How many requests' derived values a session keeps, both in use and unused.
+const MAX_DERIVED_COUNT: usize = 32;
+const MAX_SIGNATURE_COUNT: usize = 256;
+
+/// The candidate's differences from production's rows.
+#[derive(Clone, Default)]
+struct Differences {
+    patch: Patch,
+    /// The rows that have a difference which other sessions do not see.
+    private_rows: HashSet<RowId>,
+    /// Those that are not in the log yet, each with the end of its request.
+    unsaved: Vec<(Timestamp, DatedDifference)>,
+    /// Set once it has made a request that the change log did not cover. Those are not in `patch`.
+    deferred: Option<Vec<DatedDifference>>,
+    /// Whether the log has some, so that each further verdict says so.
+    is_stored: bool,
+    is_incomplete: bool,
+}
+
+/// Where a session's requests have left something in the memory of a service.
+#[derive(Clone, Default)]
+pub(super) struct Placement {
+    /// The index of its serving pair.
+    pub pair_index: Option<usize>,
+    /// The serving processes that have executed some of its requests.
+    pub processes: Vec<Processes>,
+    current: Option<Processes>,
+    /// Whether the current ones have not executed all of them.
+    pub is_incomplete: bool,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct SessionMemory {
+    pub(super) placement: Placement,
+    differences: Differences,
+    /// Indexed by side. The writes that production's rows do not represent.
+    writes: [Patch; 2],
+    has_inexpressible_write: bool,
+    /// What it has written to Redis.
+    pub(super) keys: SessionKeys,
+    /// The identifiers that the sides generated and that production's rows do not replace.
+    pub(super) identifiers: SessionIdentifiers,
+    /// What the sides derived from those, until a request turns out to need it.
+    pub(super) unused_values: Vec<DerivedValues>,
+    pub(super) used_values: Vec<DerivedValues>,
+    /// How many values of each sequence's reserved range its patches may hold.
+    pub(super) sequence_offset: u64,
+    /// When production answered its last write, and the state after that write's commits.
+    pub(super) last_write: (Timestamp, State),
+    /// The signatures of those of its refused requests for which the likeliest one was wrong.
+    pub(super) signatures: HashMap<CaptureId, SignatureChoice>,
+    /// Whether its sides have differed after one waited for a part of an answer that is not recorded.
+    pub(super) has_incomplete_recording: bool,
+    /// Present once one of its requests has used a stale table.
+    pub(super) on_snapshot: Option<Rc<SnapshotSession>>,
+}
+
+impl Placement {
+    /// Takes account of the `current` processes of the serving pair.
+    pub fn record_processes(&mut self, current: Processes) {
+        if self.current.replace(current).is_some_and(|previous| previous != current) {
+            self.is_incomplete = true;
+        }
+        self.processes.retain(|processes| !current.replaces(processes));
+        self.processes.push(current);
+    }
+}
+
+impl SessionMemory {
+    /// Records that the request `id` needed `signature`, so that its serving pair has executed another request.
+    pub(super) fn record_signature(&mut self, id: CaptureId, signature: SignatureChoice) {
+        if self.signatures.len() < MAX_SIGNATURE_COUNT {
+            self.signatures.insert(id, signature);
+            self.placement.is_incomplete = true;
+        }
+    }
+
+    /// Forgets all that a repetition of the session on the serving pair `pair_index` rebuilds.
+    pub(super) fn restart_on_pair(&mut self, pair_index: Option<usize>) {
+        let processes = std::mem::take(&mut self.placement.processes);
+        *self = Self {
+            placement: Placement { pair_index, processes, ..Placement::default() },
+
+            ..self.create_for_repetition()
+        };
+    }
+
+    /// Puts into the sides' rows what they derived from the identifiers that `request` has. Returns whether
+    /// there was any.
+    pub(super) fn use_derived_values(&mut self, request: &Production) -> bool {
+        let (texts, old_count) = (list_request_texts(request), self.used_values.len());
+        let is_sent = |value: &String| texts.iter().any(|text| text.contains(value));
+        let used = self.unused_values.extract_if(.., |it| it.identifiers.iter().any(is_sent));
+        self.used_values.extend(used);
+        self.used_values.len() > old_count
+    }
+
+    /// Returns the memory with which to repeat the session from its first request.
+    pub(super) fn create_for_repetition(&self) -> Self {
+        let (differences, sequence_offset) = (self.differences.clone(), self.sequence_offset);
+        // Otherwise a repetition draws the values that the session has drawn.
+        let sequence_offset = if differences.patch.row_count() > 0 { sequence_offset } else { 0 };
+        let (signatures, has_incomplete_recording) =
+            (self.signatures.clone(), self.has_incomplete_recording);
+        Self {
+            differences,
+            sequence_offset,
+            signatures,
+            has_incomplete_recording,
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn count_rows(&self) -> usize {
+        self.writes.iter().chain([&self.differences.patch]).map(Patch::row_count).sum()
+    }
+
+    /// Returns why the sides may not see all of the session's earlier writes.
+    pub(super) fn find_missing_writes(&self) -> Option<InconclusiveReason> {
+        (self.differences.is_incomplete || self.has_inexpressible_write)
+            .then_some(InconclusiveReason::State)
+    }
+
+    /// Returns for each side the session's differences and the rows `ids` of `shared`.
+    pub(super) fn collect_rows(&self, shared: &SharedRows, ids: &[RowId]) -> [Patch; 2] {
+        let Differences { patch, private_rows, .. } = &self.differences;
+        let mut patches = [Patch::default(), Patch::default()];
+        for (patch, source) in patches.iter_mut().zip(&shared.patches) {
+            ids.iter().for_each(|&id| patch.copy_row(source, id));
+        }
+        let shared = &shared.patches[Side::Candidate as usize];
+        for id in patch.list_row_ids() {
+            // The shared row also has other sessions' later changes.
+            let is_shared = !private_rows.contains(&id) && shared.has_row(id);
+            patches[Side::Candidate as usize].copy_row(if is_shared { shared } else { patch }, id);
+        }
+        patches
+    }
+
+    /// Returns the patch of `side` at `position`. `rows` is a result of [`Self::collect_rows`].
+    pub(super) fn list_operations(
+        &self,
+        side: Side,
+        rows: &[Patch; 2],
+        position: Position,
+    ) -> Vec<PatchOperation> {
+        let side = side as usize;
+        let mut operations = rows[side].list_operations(&self.writes[side], position);
+        operations.extend(self.used_values.iter().flat_map(|it| it.operations[side].clone()));
+        operations
+    }
+
+    /// Whether two results of [`Self::collect_rows`] give both sides the same rows in `tables` at `position`.
+    pub(super) fn are_rows_equal(
+        &self,
+        [rows, other]: [&[Patch; 2]; 2],
+        position: Position,
+        tables: &[TableId],
+    ) -> bool {
+        let mut sides = rows.iter().zip(other).zip(&self.writes);
+        sides.all(|((rows, other), writes)| rows.has_same_rows(other, (writes, position), tables))
+    }
+
+    /// Returns the keys that differ between production's rows and the control's.
+    pub(super) fn list_own_keys(&self) -> Vec<(String, String)> {
+        self.used_values.iter().flat_map(|values| values.keys.clone()).collect()
+    }
+
+    pub(super) fn add_derived_values(&mut self, values: DerivedValues) {
+        self.unused_values.extend((!values.operations[0].is_empty()).then_some(values));
+        for values in [&mut self.unused_values, &mut self.used_values] {
+            values.drain(..values.len().saturating_sub(MAX_DERIVED_COUNT));
+        }
+    }
+
+    /// Whether the session has inserted the row that `change` of the control writes.
+    pub(super) fn has_inserted(&self, change: &RowChange) -> bool {
+        self.writes[Side::Control as usize].has_extra_row(identify_row(change), Position::default())
+    }
+
+    /// Adds a write of `side` that production's rows will never have. Its execution had `rows` at `position`.
+    pub(super) fn add_write(
+        &mut self,
+        side: Side,
+        change: &RowChange,
+        (rows, position): (&[Patch; 2], Position),
+    ) {
+        let patch = &mut self.writes[side as usize];
+        self.has_inexpressible_write |= patch.row_count() >= MAX_ROW_COUNT
+            || matches!(change.operation, RowOperation::Truncate | RowOperation::Omitted);
+        if !self.has_inexpressible_write {
+            patch.add_write(change, &rows[side as usize], position);
+        }
+    }
+
+    /// Adds `dated`, also to `shared` if other sessions see it. Returns false if it leaves equal rows equal.
+    fn apply_difference(
+        &mut self,
+        shared: &mut SharedRows,
+        position: Position,
+        dated: &mut DatedDifference,
+    ) -> bool {
+        let (own, difference) = (&mut self.differences, &dated.difference);
+        own.is_incomplete |= own.patch.row_count() >= MAX_ROW_COUNT || !is_expressible(difference);
+        if !is_expressible(difference) {
+            return false;
+        }
+        let (change, source) = (get_change(difference), &shared.patches[Side::Candidate as usize]);
+        let id = identify_row(change);
+        // Two sessions that were executed at the same time have drawn the same key.
+        let is_conflict = matches!(difference, RowDifference::Extra(_))
+            && generates_key(change)
+            && source.has_row(id);
+        shared.is_incomplete |= is_conflict && dated.is_shared;
+        dated.is_shared &= !is_conflict && !own.private_rows.contains(&id);
+        if !own.private_rows.contains(&id) && !is_conflict && !own.is_incomplete {
+            own.patch.copy_folded_row(source, id, position);
+        }
+        let is_own = !own.is_incomplete && own.patch.add_difference(position, difference);
+        if is_own && !dated.is_shared {
+            own.private_rows.insert(id);
+        }
+        (dated.is_shared && shared.add_difference(Side::Candidate, position, difference)) || is_own
+    }
+
+    /// Adds the `differences` of the request that ended at `time`.
+    pub(super) fn add_differences(
+        &mut self,
+        shared: &mut SharedRows,
+        differences: Vec<(Position, DatedDifference)>,
+        time: Timestamp,
+    ) {
+        for (position, mut dated) in differences {
+            dated.origin = shared.origin;
+            if self.apply_difference(shared, position, &mut dated) {
+                self.differences.unsaved.push((time, dated));
+            }
+        }
+    }
+
+    /// Keeps the `differences` of a request that the change log does not cover, until it covers a later one.
+    pub(super) fn defer_differences(
+        &mut self,
+        origin: u64,
+        differences: Vec<(Position, DatedDifference)>,
+        time: Timestamp,
+    ) {
+        let own = &mut self.differences;
+        let deferred = own.deferred.get_or_insert_default();
+        for (_, mut dated) in differences {
+            dated.origin = origin;
+            if deferred.len() < MAX_ROW_COUNT {
+                own.unsaved.push((time, dated.clone()));
+                deferred.push(dated);
+            } else {
+                own.is_incomplete = true;
+            }
+        }
+    }
+
+    pub(super) fn has_deferred_differences(&self) -> bool {
+        self.differences.deferred.is_some()
+    }
+
+    /// Lets production's rows replace the writes that the session made while the change log was stalled.
+    pub(super) fn resume_following(&mut self, shared: &mut SharedRows, history: &ChangeHistory) {
+        let Some(deferred) = self.differences.deferred.take() else { return };
+        (self.writes, self.identifiers, self.has_inexpressible_write) = Default::default();
+        self.placement.is_incomplete = true;
+        self.restore_differences(shared, history, deferred, |_| false);
+    }
+
+    /// `is_imported` tells the differences that `shared` has already.
+    fn restore_differences(
+        &mut self,
+        shared: &mut SharedRows,
+        history: &ChangeHistory,
+        differences: Vec<DatedDifference>,
+        is_imported: impl Fn(&DatedDifference) -> bool,
+    ) {
+        for mut dated in differences {
+            self.differences.is_incomplete |= !dated.is_keyed;
+            let position = dated.date.find_position(history);
+            if is_imported(&dated) {
+                dated.is_shared = !shared.is_conflict(identify_row(get_change(&dated.difference)));
+                self.apply_difference(&mut SharedRows::default(), position, &mut dated);
+            } else {
+                self.apply_difference(shared, position, &mut dated);
+            }
+        }
+    }
+
+    /// Folds the differences that every execution from `horizon` on sees.
+    pub(super) fn remove_obsolete(&mut self, horizon: Position) {
+        let Differences { patch, private_rows, .. } = &mut self.differences;
+        patch.remove_obsolete(horizon);
+        private_rows.retain(|&id| patch.has_row(id));
+    }
+
+    /// Returns what to commit with the verdict of the request that ended at `time`.
+    pub(super) fn take_attachment(&mut self, time: Timestamp) -> Option<Attachment> {
+        let own = &mut self.differences;
+        let is_first = !own.is_stored;
+        own.is_stored |= own.is_incomplete || !own.unsaved.is_empty();
+        let differences = own.unsaved.extract_if(.., |entry| entry.0 <= time);
+        let differences = differences.map(|entry| entry.1).collect();
+        let (sequence_offset, is_incomplete) = (self.sequence_offset, own.is_incomplete);
+        own.is_stored.then_some(Attachment {
+            differences,
+            sequence_offset,
+            is_incomplete,
+            is_first,
+        })
+    }
+
+    /// Takes account of a request that another attempt or engine has executed.
+    pub(super) fn restore_attachment(
+        &mut self,
+        shared: &mut SharedRows,
+        history: &ChangeHistory,
+        attachment: Attachment,
+        is_imported: impl Fn(&DatedDifference) -> bool,
+    ) {
+        self.restore_differences(shared, history, attachment.differences, is_imported);
+        self.differences.is_stored = true;
+        self.differences.is_incomplete |= attachment.is_incomplete;
+        self.sequence_offset = self.sequence_offset.max(attachment.sequence_offset);
+        shared.sequence_offset = shared.sequence_offset.max(attachment.sequence_offset);
+    }
+}

@@ -1,0 +1,261 @@
+//! The rows that a run's sessions have patched, for other sessions to read. It does no I/O.
+//!
+//! An execution cannot load them all. It gets those of small tables, and those whose keys it mentions.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use foldhash::quality::FixedState;
+use foldhash::{HashMap, HashSet};
+use shadowtee_capture::{RowChange, Timestamp};
+use shadowtee_diff::RowDifference;
+use shadowtee_verdict::Side;
+
+use super::differences::{generates_key, is_expressible};
+use super::patch::{
+    Patch, Position, RowId, TableId, get_change, get_row_values, identify_row, identify_table,
+};
+
+/// A table with more rows loses the older half.
+const MAX_TABLE_ROW_COUNT: usize = 1 << 15;
+/// A table with this many rows is loaded whole.
+const SMALL_TABLE_ROW_COUNT: usize = 16;
+/// The most rows of one table that an execution gets for their keys, and for each key.
+const MAX_RELATED_ROW_COUNT: usize = 256;
+const MAX_TERM_ROW_COUNT: usize = 32;
+/// How many of a table's newest rows are loaded to explain a difference.
+const MAX_RECENT_ROW_COUNT: usize = 1024;
+const FOLD_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A hash of a word.
+pub(super) type Term = u64;
+
+/// Which rows of a table an execution gets. Each includes the previous one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Selection {
+    Related,
+    Recent,
+    All,
+}
+
+#[derive(Default)]
+struct TableRows {
+    /// Oldest first.
+    order: VecDeque<RowId>,
+    ids: HashSet<RowId>,
+    /// By the terms in their keys and foreign keys, oldest first.
+    by_term: HashMap<Term, Vec<RowId>>,
+}
+
+#[derive(Default)]
+pub(super) struct SharedRows {
+    /// Indexed by side.
+    pub patches: [Patch; 2],
+    tables: HashMap<TableId, TableRows>,
+    /// How many values of each sequence's reserved range its rows may hold.
+    pub sequence_offset: u64,
+    /// Identifies these rows among those of all engines.
+    pub origin: u64,
+    /// Whether it lacks a row that a session has shared.
+    pub is_incomplete: bool,
+    /// The rows whose generated key another engine has drawn for a different row.
+    conflicts: HashSet<RowId>,
+    /// How many differences were added since they were last folded.
+    unfolded_count: usize,
+    /// The time of the horizon at which they were.
+    folded_through: Timestamp,
+}
+
+/// Iterates over the words of `text`. A UUID is one word.
+pub(super) fn split_words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|it: char| !it.is_alphanumeric() && it != '-' && it != '_')
+        .filter(|word| !word.is_empty())
+}
+
+pub(super) fn list_terms(text: &str) -> impl Iterator<Item = Term> {
+    split_words(text).map(|word| FixedState::default().hash_one(word))
+}
+
+impl TableRows {
+    fn add_row(&mut self, id: RowId, change: &RowChange) {
+        if !self.ids.insert(id) {
+            return;
+        }
+        self.order.push_back(id);
+        let values = change.table.columns.iter().zip(get_row_values(change));
+        let keys = values.filter(|(column, _)| column.is_key || column.is_foreign_key);
+        for term in keys.filter_map(|(_, value)| value.as_deref()).flat_map(list_terms) {
+            self.by_term.entry(term).or_default().push(id);
+        }
+    }
+
+    fn retain_rows(&mut self, is_retained: impl Fn(RowId) -> bool) {
+        self.order.retain(|&id| is_retained(id));
+        if self.order.len() < self.ids.len() {
+            self.ids.retain(|&id| is_retained(id));
+            self.by_term.retain(|_, ids| {
+                ids.retain(|&id| is_retained(id));
+                !ids.is_empty()
+            });
+        }
+    }
+}
+
+impl SharedRows {
+    pub fn new(origin: u64) -> Self {
+        Self { origin, ..Self::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.tables.is_empty()
+    }
+
+    pub fn is_conflict(&self, id: RowId) -> bool {
+        self.conflicts.contains(&id)
+    }
+
+    /// Adds a difference of the candidate from another engine, whose session has `sequence_offset`.
+    pub fn import_difference(
+        &mut self,
+        position: Position,
+        difference: &RowDifference,
+        sequence_offset: u64,
+    ) {
+        let (change, patch) = (get_change(difference), &self.patches[Side::Candidate as usize]);
+        let id = identify_row(change);
+        if matches!(difference, RowDifference::Extra(_)) && generates_key(change) {
+            self.sequence_offset = self.sequence_offset.max(sequence_offset);
+            self.conflicts.extend(patch.has_row(id).then_some(id));
+        }
+        match self.is_conflict(id) || !is_expressible(difference) {
+            true => self.is_incomplete = true,
+            false => _ = self.add_difference(Side::Candidate, position, difference),
+        }
+    }
+
+    pub fn has_table(&self, table: TableId) -> bool {
+        self.tables.contains_key(&table)
+    }
+
+    /// Adds a result of `split_difference`. Returns false if it leaves equal rows equal.
+    pub fn add_difference(
+        &mut self,
+        side: Side,
+        position: Position,
+        difference: &RowDifference,
+    ) -> bool {
+        let is_added = self.patches[side as usize].add_difference(position, difference);
+        if is_added {
+            let change = get_change(difference);
+            let table = self.tables.entry(identify_table(&change.table)).or_default();
+            table.add_row(identify_row(change), change);
+            self.unfolded_count += 1;
+        }
+        is_added
+    }
+
+    /// Folds the differences before `horizon` and evicts old rows, if enough have been added to pay for that.
+    pub fn remove_obsolete(&mut self, horizon: Position) {
+        let row_count = self.patches[Side::Candidate as usize].row_count();
+        // A fold also visits each later difference.
+        if self.unfolded_count <= row_count / 4
+            || horizon.time < self.folded_through + FOLD_INTERVAL
+                && row_count <= MAX_TABLE_ROW_COUNT
+        {
+            return;
+        }
+        (self.unfolded_count, self.folded_through) = (0, horizon.time);
+        self.patches.iter_mut().for_each(|patch| patch.remove_obsolete(horizon));
+        for table in self.tables.values_mut() {
+            if table.order.len() > MAX_TABLE_ROW_COUNT {
+                self.is_incomplete = true;
+                for &id in table.order.range(..table.order.len() / 2) {
+                    self.patches.iter_mut().for_each(|patch| patch.remove_row(id));
+                }
+            }
+            table.retain_rows(|id| self.patches.iter().any(|patch| patch.has_row(id)));
+        }
+        self.conflicts.retain(|&id| self.patches[Side::Candidate as usize].has_row(id));
+    }
+
+    /// Lists the rows of `tables` that a request with `terms` probably reads.
+    pub fn select_rows(
+        &self,
+        tables: &[TableId],
+        terms: &[Term],
+        selection: Selection,
+    ) -> Vec<RowId> {
+        let mut ids = Vec::new();
+        for table in tables.iter().filter_map(|table| self.tables.get(table)) {
+            let recent_count = match (selection, table.order.len()) {
+                (Selection::Related, count) if count > SMALL_TABLE_ROW_COUNT => 0,
+                (Selection::Recent, count) => count.min(MAX_RECENT_ROW_COUNT),
+                (_, count) => count,
+            };
+            ids.extend(table.order.range(table.order.len() - recent_count..));
+            // A term that few rows have is likelier to be a key than to equal one by chance.
+            let mut related = Vec::from_iter(terms.iter().filter_map(|it| table.by_term.get(it)));
+            related.sort_by_key(|ids| ids.len());
+            let related =
+                related.iter().flat_map(|it| &it[it.len().saturating_sub(MAX_TERM_ROW_COUNT)..]);
+            ids.extend(related.take(MAX_RELATED_ROW_COUNT));
+        }
+        ids
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::engine::fixtures::{create_change, create_table};
+
+    #[test]
+    fn a_large_table_yields_the_mentioned_rows_and_loses_its_oldest() {
+        let (mut rows, tables) = (SharedRows::default(), [identify_table(&create_table())]);
+        let create_insert = |id: usize| create_change("", &format!("{id} 0 new"));
+        let add_rows = |rows: &mut SharedRows, ids: std::ops::Range<usize>| {
+            for difference in ids.map(create_insert).map(RowDifference::Extra) {
+                assert!(rows.add_difference(Side::Candidate, Position::default(), &difference));
+            }
+            rows.remove_obsolete(Position::default());
+        };
+        let terms = Vec::from_iter(list_terms("/items/7?stock=x"));
+        add_rows(&mut rows, 0..SMALL_TABLE_ROW_COUNT);
+        assert_eq!(rows.select_rows(&tables, &[], Selection::Related).len(), SMALL_TABLE_ROW_COUNT);
+        add_rows(&mut rows, SMALL_TABLE_ROW_COUNT..100);
+        assert_eq!(
+            rows.select_rows(&tables, &terms, Selection::Related),
+            [identify_row(&create_insert(7))]
+        );
+        assert_eq!(rows.select_rows(&tables, &[], Selection::Recent).len(), 100);
+        assert!(!rows.is_incomplete);
+        add_rows(&mut rows, 100..MAX_TABLE_ROW_COUNT + 1);
+        assert!(
+            rows.is_incomplete && rows.select_rows(&tables, &terms, Selection::Related).is_empty()
+        );
+    }
+
+    #[test]
+    fn an_import_does_not_replace_a_row_with_the_same_generated_key() {
+        let mut table = (*create_table()).clone();
+        table.columns[0].is_generated = true;
+        let create_difference = |old, new| {
+            RowDifference::Extra(RowChange {
+                table: table.clone().into(),
+                ..create_change(old, new)
+            })
+        };
+        let (mut rows, position) = (SharedRows::default(), Position::default());
+        let list_operations = |rows: &SharedRows| {
+            rows.patches[Side::Candidate as usize].list_operations(&Patch::default(), position)
+        };
+        rows.import_difference(position, &create_difference("", "1 0 first"), 7);
+        let expected = list_operations(&rows);
+        assert_eq!((expected.len(), rows.sequence_offset, rows.is_incomplete), (1, 7, false));
+        rows.import_difference(position, &create_difference("", "1 0 second"), 1);
+        rows.import_difference(position, &create_difference("1 0 second", "1 5 second"), 1);
+        assert_eq!(list_operations(&rows), expected);
+        assert!(rows.is_incomplete);
+    }
+}

@@ -1,0 +1,193 @@
+//! The pairs for every execution of a request after its first. They start when they are needed.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::thread::available_parallelism;
+use std::time::{Duration, Instant};
+
+use foldhash::HashSet;
+use futures::future::join_all;
+use tokio::sync::Notify;
+
+use super::pair::ExecutorPair;
+use super::production::ProductionState;
+use crate::ReplayError;
+use crate::context::RunContext;
+use crate::routes::hash_value;
+use crate::subject::Subject;
+
+/// A pair that has been idle for this long is stopped.
+const IDLE_TIMEOUT: Duration = Duration::from_mins(5);
+
+/// What a spare pair may have executed since its services started.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum AllowedHistory {
+    Any,
+    OtherRequests,
+    /// One start then serves the requests of many routes.
+    OtherRoutes,
+    Empty,
+}
+
+/// Hashes of a request's route and ID.
+type HistoryKeys = [u64; 2];
+
+struct Spare {
+    pair: Rc<ExecutorPair>,
+    /// The routes and the requests that it has executed.
+    history: HashSet<u64>,
+    /// The request on whose rows it has started, until its first lease.
+    intended_request: Option<u64>,
+    /// `None` while it is leased.
+    idle_since: Option<Instant>,
+}
+
+pub(super) struct SparePairs {
+    max_count: usize,
+    spares: RefCell<Vec<Spare>>,
+    starting_count: Cell<usize>,
+    release_signal: Notify,
+}
+
+/// The exclusive use of a spare pair.
+pub(super) struct SpareLease<'a> {
+    pub pair: Rc<ExecutorPair>,
+    owner: &'a SparePairs,
+}
+
+impl Spare {
+    fn has_history(&self, allowed: AllowedHistory, [route, request]: HistoryKeys) -> bool {
+        match allowed {
+            AllowedHistory::Any => true,
+            AllowedHistory::OtherRequests => !self.history.contains(&request),
+            AllowedHistory::OtherRoutes => !self.history.contains(&route),
+            AllowedHistory::Empty => self.intended_request == Some(request),
+        }
+    }
+}
+
+impl SparePairs {
+    pub fn new(max_count: usize) -> Self {
+        Self {
+            max_count,
+            spares: RefCell::default(),
+            starting_count: Cell::default(),
+            release_signal: Notify::new(),
+        }
+    }
+
+    pub fn list_pairs(&self) -> Vec<Rc<ExecutorPair>> {
+        self.spares.borrow().iter().map(|spare| spare.pair.clone()).collect()
+    }
+
+    pub fn stop_idle_pairs(&self) {
+        let is_used = |spare: &Spare| spare.idle_since.is_none_or(|it| it.elapsed() < IDLE_TIMEOUT);
+        self.spares.borrow_mut().retain(is_used);
+    }
+
+    /// Waits for a pair with the `allowed` history, to execute `subject`.
+    pub async fn lease_pair(
+        &self,
+        (context, production): (&Rc<RunContext>, &ProductionState),
+        allowed: AllowedHistory,
+        subject: &Subject,
+    ) -> Result<SpareLease<'_>, ReplayError> {
+        let keys = [subject.route, hash_value(subject.production.capture.header.id)];
+        loop {
+            if let Some(pair) = self.take_idle_pair(allowed, keys) {
+                return Ok(SpareLease { pair, owner: self });
+            }
+            if self.has_capacity() {
+                break;
+            }
+            self.release_signal.notified().await;
+        }
+        let spare = self.start_spare((context, production), subject).await?;
+        let (pair, history) = (spare.pair.clone(), HashSet::from_iter(keys));
+        self.spares.borrow_mut().push(Spare {
+            history,
+            intended_request: None,
+            idle_since: None,
+            ..spare
+        });
+        Ok(SpareLease { pair, owner: self })
+    }
+
+    /// Starts all missing pairs for `subject`, one for each two processors at a time.
+    pub async fn start_all_pairs(
+        &self,
+        environment: (&Rc<RunContext>, &ProductionState),
+        subject: &Subject,
+    ) -> Result<(), ReplayError> {
+        let start_pairs = async |_| {
+            while self.has_capacity() {
+                let spare = self.start_spare(environment, subject).await?;
+                self.spares.borrow_mut().push(spare);
+            }
+            Ok(())
+        };
+        let task_count = available_parallelism().map_or(1, |count| count.get().div_ceil(2));
+        join_all((0..task_count.min(self.max_count)).map(start_pairs)).await.into_iter().collect()
+    }
+
+    /// Returns an idle pair. Add it to `spares` before any suspension, since it counts nowhere until then.
+    async fn start_spare(
+        &self,
+        (context, production): (&Rc<RunContext>, &ProductionState),
+        subject: &Subject,
+    ) -> Result<Spare, ReplayError> {
+        self.starting_count.update(|count| count + 1);
+        let result = Box::pin(ExecutorPair::start(context, production, subject.get_start())).await;
+        self.starting_count.update(|count| count - 1);
+        self.release_signal.notify_waiters();
+        Ok(Spare {
+            pair: Rc::new(result?.0),
+            history: HashSet::default(),
+            intended_request: Some(hash_value(subject.production.capture.header.id)),
+            idle_since: Some(Instant::now()),
+        })
+    }
+
+    fn has_capacity(&self) -> bool {
+        self.spares.borrow().len() + self.starting_count.get() < self.max_count
+    }
+
+    /// Restarts an idle pair only if no other has the `allowed` history, or is about to start.
+    fn take_idle_pair(
+        &self,
+        allowed: AllowedHistory,
+        keys: HistoryKeys,
+    ) -> Option<Rc<ExecutorPair>> {
+        let will_start = self.has_capacity()
+            || (self.starting_count.get() > 0 && allowed != AllowedHistory::Empty);
+        let mut spares = self.spares.borrow_mut();
+        let needs_restart = !will_start && !spares.iter().any(|it| it.has_history(allowed, keys));
+        let idle_spares = spares.iter_mut().filter(|spare| spare.idle_since.is_some());
+        let mut usable = idle_spares.filter(|it| needs_restart || it.has_history(allowed, keys));
+        let spare = match allowed {
+            // Consecutive executions of a request then get different processes.
+            AllowedHistory::Any => usable.min_by_key(|spare| spare.idle_since),
+            _ if needs_restart => usable.max_by_key(|spare| spare.history.len()),
+            _ => usable.next(),
+        }?;
+        if needs_restart {
+            tracing::debug!("restarting a spare pair");
+            spare.pair.restart_services();
+            spare.history.clear();
+        }
+        if allowed != AllowedHistory::Any {
+            spare.history.extend(keys);
+        }
+        (spare.intended_request, spare.idle_since) = (None, None);
+        Some(spare.pair.clone())
+    }
+}
+
+impl Drop for SpareLease<'_> {
+    fn drop(&mut self) {
+        let mut spares = self.owner.spares.borrow_mut();
+        let leased = spares.iter_mut().filter(|spare| Rc::ptr_eq(&spare.pair, &self.pair));
+        leased.for_each(|spare| spare.idle_since = Some(Instant::now()));
+        self.owner.release_signal.notify_waiters();
+    }
+}

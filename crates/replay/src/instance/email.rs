@@ -1,0 +1,161 @@
+//! Presents an email as a store write: its envelope, and its decoded headers and MIME parts.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use mailparse::{DispositionType, MailHeader, MailParseError, ParsedMail};
+use shadowtee_diff::{StoreWrite, WriteValue};
+use shadowtee_interceptor::Email;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Headers that describe the transport, the encoding or the client library.
+const SKIPPED_HEADERS: [&str; 8] = [
+    "content-transfer-encoding",
+    "date",
+    "dkim-signature",
+    "message-id",
+    "mime-version",
+    "received",
+    "user-agent",
+    "x-mailer",
+];
+/// Headers whose parsed content is compared, as `structure` and as a part's `parameters`.
+const PARSED_HEADERS: [&str; 2] = ["content-disposition", "content-type"];
+/// Each line can be a header or a part, so this bounds the memory of a parsed message.
+const MAX_LINE_COUNT: usize = 500_000;
+
+type Parts = Vec<(Cow<'static, str>, WriteValue)>;
+
+fn build_text(text: impl Into<String>) -> WriteValue {
+    WriteValue::Verbatim(Bytes::from(text.into()))
+}
+
+fn build_headers(headers: &[MailHeader]) -> WriteValue {
+    let names = headers.iter().map(|header| (header.get_key().to_ascii_lowercase(), header));
+    let compared = names
+        .filter(|(name, _)| !SKIPPED_HEADERS.iter().chain(&PARSED_HEADERS).any(|it| it == name));
+    let values = compared.map(|(name, header)| (name, build_text(header.get_value().trim())));
+    WriteValue::Headers(values.collect())
+}
+
+/// Returns the media types of `part`, such as `multipart/alternative(text/plain, text/html)`.
+fn format_structure(part: &ParsedMail) -> String {
+    match &Vec::from_iter(part.subparts.iter().map(format_structure))[..] {
+        [] => part.ctype.mimetype.clone(),
+        subparts => format!("{}({})", part.ctype.mimetype, subparts.join(", ")),
+    }
+}
+
+/// Returns the content of `part` without its transfer encoding. Text is converted to UTF-8.
+fn build_content(part: &ParsedMail, is_body: bool) -> Result<WriteValue, MailParseError> {
+    let media_type = &part.ctype.mimetype;
+    let is_text = media_type.starts_with("text/") && part.ctype.params.contains_key("charset");
+    let bytes = if is_text { part.get_body()?.into_bytes() } else { part.get_body_raw()? };
+    // The transfer encoding decides a body's line terminators, and whether the last line has one.
+    let bytes = match str::from_utf8(&bytes) {
+        Ok(text) if is_body => text.replace("\r\n", "\n").trim_end_matches('\n').into(),
+        _ => bytes,
+    };
+    Ok(match &**media_type {
+        "text/plain" => WriteValue::Verbatim(bytes.into()),
+        _ => WriteValue::from_content(Some(media_type.clone()), bytes.into()),
+    })
+}
+
+fn decode_message(content: &[u8]) -> Result<Parts, MailParseError> {
+    if content.iter().filter(|&&byte| byte == b'\n').count() > MAX_LINE_COUNT {
+        return Err(MailParseError::Generic("the message exceeds MAX_LINE_COUNT"));
+    }
+    let message = mailparse::parse_mail(content)?;
+    let mut parts: Parts = vec![
+        ("headers".into(), build_headers(&message.headers)),
+        ("structure".into(), build_text(format_structure(&message))),
+    ];
+    let mut attachments = Vec::new();
+    for part in message.parts().filter(|part| part.subparts.is_empty()) {
+        let disposition = part.get_content_disposition();
+        let is_inline = disposition.disposition == DispositionType::Inline;
+        let body_name = [("text/plain", "text"), ("text/html", "html")]
+            .into_iter()
+            .find_map(|(media_type, name)| (part.ctype.mimetype == media_type).then_some(name))
+            .filter(|name| is_inline && parts.iter().all(|(other, _)| other != name));
+        let parameters = (part.ctype.params.iter().chain(&disposition.params))
+            .filter(|(name, _)| *name != "charset")
+            .map(|(name, value)| (name.clone(), build_text(value)));
+        let own_headers = if std::ptr::eq(part, &message) { &[] } else { &part.headers[..] };
+        let mut members = vec![
+            ("content".into(), build_content(part, body_name.is_some())?),
+            ("headers".into(), build_headers(own_headers)),
+            ("parameters".into(), WriteValue::Map(parameters.collect())),
+        ];
+        match body_name {
+            Some(name) => parts.push((name.into(), WriteValue::Map(members))),
+            None => {
+                let disposition = if is_inline { "inline" } else { "attachment" };
+                members.push(("disposition".into(), build_text(disposition)));
+                attachments.push(WriteValue::Map(members));
+            }
+        }
+    }
+    parts.push(("attachments".into(), WriteValue::List(attachments)));
+    Ok(parts)
+}
+
+pub(super) fn build_email_write(mut email: Email) -> StoreWrite {
+    let mut parts = decode_message(&email.content)
+        .unwrap_or_else(|_| vec![("undecodable".into(), WriteValue::Verbatim(email.content))]);
+    email.recipients.sort();
+    let order_group = xxh3_64(email.recipients.join("\n").as_bytes());
+    let recipients = email.recipients.into_iter().map(build_text);
+    parts.extend([
+        ("sender".into(), build_text(email.sender)),
+        ("recipients".into(), WriteValue::List(recipients.collect())),
+        ("transport".into(), build_text(if email.is_encrypted { "tls" } else { "plaintext" })),
+        ("login".into(), build_text(if email.is_authenticated { "user" } else { "anonymous" })),
+    ]);
+    StoreWrite {
+        source: email.server_name,
+        operation: "send".into(),
+        target: "email".into(),
+        key: None,
+        order_group,
+        parts,
+        is_no_op: false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MESSAGE: &str = "Subject: =?utf-8?q?Gr=C3=BC=C3=9Fe?=\r\nDate: 1\r\n\
+        Content-Type: multipart/mixed; boundary=a\r\n\r\n\
+        --a\r\nContent-Type: text/plain; charset=utf-8\r\n\r\nTotal: 12 £\r\n\
+        --a\r\nContent-Type: application/pdf\r\n\
+        Content-Disposition: attachment; filename=a.pdf\r\n\r\nPDF\r\n--a--\r\n";
+
+    #[test]
+    fn only_the_decoded_content_of_a_message_counts() {
+        let expected = decode_message(MESSAGE.as_bytes()).unwrap();
+        let latin_text =
+            "latin1\r\nContent-Transfer-Encoding: quoted-printable\r\n\r\nTotal: 1=\r\n2 =A3";
+        for (old, new, is_equal) in [
+            ("Subject: =?utf-8?q?Gr=C3=BC=C3=9Fe?=", "SUBJECT:\r\n =?UTF-8?B?R3LDvMOfZQ==?=", true),
+            ("Date: 1", "Message-ID: <1@a.test>", true),
+            ("a\r\n\r\n--a\r\n", "\"a\"\r\n\r\nA preamble\r\n--a\r\n", true),
+            ("utf-8\r\n\r\nTotal: 12 £", latin_text, true),
+            ("\r\nPDF", "Content-Transfer-Encoding: base64\r\n\r\nUERG", true),
+            ("charset=utf-8", "charset=latin1", false),
+            ("Date: 1", "Reply-To: a@a.test", false),
+            ("mixed", "alternative", false),
+            ("12 £", "13 £", false),
+            ("a.pdf", "b.pdf", false),
+            ("attachment", "inline", false),
+            ("\nPDF", "\nPDX", false),
+        ] {
+            assert!(MESSAGE.contains(old), "{old}");
+            let actual = decode_message(MESSAGE.replace(old, new).as_bytes()).unwrap();
+            assert_eq!(actual == expected, is_equal, "{new}: {actual:?}");
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! Runs a job on the engine of its generation.
+
+use std::cell::{Cell, OnceCell};
+use std::rc::Rc;
+
+use shadowtee_capture::{DropReason, Timestamp};
+use shadowtee_diff::is_safe_method;
+use shadowtee_verdict::Side;
+use tokio::time::sleep;
+
+use super::Partition;
+use super::dispatch::Job;
+use crate::ReplayError;
+use crate::engine::{Engine, RequestResult};
+use crate::generations::select_generation;
+use crate::history::{MAX_LATENCY, fetch_histories};
+use crate::intake::RecordedRequest;
+use crate::session::Session;
+use crate::subject::Subject;
+
+impl Partition {
+    /// Runs `job` alone if it may be a poison request, and drops it if it is one. It may call `release`
+    /// before it returns, once its session can continue.
+    pub(super) async fn run_job(
+        &self,
+        engine: Rc<Engine>,
+        job: Job,
+        release: impl Fn(),
+    ) -> Result<RequestResult, ReplayError> {
+        let (header, detector) = (job.request.record.header, &self.poison_detector);
+        if detector.borrow().is_poison(header.id) {
+            job.session.has_gap.set(true);
+            if let Some(side @ Side::Candidate) = detector.borrow().get_crashing_side(header.id) {
+                self.context.count_crash(side);
+            }
+            return Ok(Err(DropReason::Unreplayable));
+        }
+        let serial_through = detector.borrow().get_last_suspect_time();
+        match serial_through {
+            Some(time) if header.timestamp <= time => {
+                self.pending_requests.wait_for_turn(&header).await
+            }
+            Some(time) => self.pending_requests.wait_for_earlier(Timestamp(time.0 + 1)).await,
+            None => {}
+        }
+        let check_health = async |detection_time| {
+            sleep(detection_time).await;
+            engine.collect_statistics().await
+        };
+        let runs_alone = detector.borrow().is_suspect(header.id);
+        if runs_alone {
+            let detection_time = detector.borrow().get_remaining_detection_time();
+            check_health(detection_time).await?;
+            detector.borrow_mut().running_alone = Some(header.id);
+        }
+        detector.borrow_mut().record_start(header.id);
+        detector.borrow_mut().record_timestamp(header.timestamp);
+        let is_released = Cell::new(false);
+        let release = || {
+            is_released.set(true);
+            detector.borrow_mut().record_end(header.id);
+            release();
+        };
+        let release = (!runs_alone).then_some(&release as &dyn Fn());
+        let result = Box::pin(self.execute_job(engine.clone(), job, release)).await?;
+        if runs_alone {
+            let detection_time = detector.borrow().get_detection_time();
+            check_health(detection_time).await?;
+            detector.borrow_mut().running_alone = None;
+        }
+        if !is_released.get() {
+            detector.borrow_mut().record_end(header.id);
+        }
+        Ok(result)
+    }
+
+    async fn load_subject(
+        &self,
+        request: &RecordedRequest,
+    ) -> Result<Option<Subject>, ReplayError> {
+        Ok(Subject::load(&self.context, &self.log, request).await?.map(|subject| Subject {
+            pending_requests: self.pending_requests.clone(),
+            poison_requests: self.poison_detector.borrow().list_poison_requests(),
+            ..subject
+        }))
+    }
+
+    async fn execute_job(
+        &self,
+        mut engine: Rc<Engine>,
+        Job { mut request, mut session, mut history, pending_guard, .. }: Job,
+        release: Option<&dyn Fn()>,
+    ) -> Result<RequestResult, ReplayError> {
+        let mut subject = self.load_subject(&request).await?;
+        let find_start =
+            |subject: &Subject| self.get_call_lookup_start(&request, &subject.production);
+        if let Some(started_at) = subject.as_ref().and_then(find_start) {
+            Box::pin(self.log.fetch_calls(std::slice::from_mut(&mut request), started_at)).await?;
+            subject = self.load_subject(&request).await?;
+        }
+        let Some(mut subject) = subject else {
+            session.has_gap.set(true);
+            return Ok(Err(DropReason::Unreplayable));
+        };
+        let mut has_states = engine.wait_for_states(&subject).await?;
+        if !has_states
+            && engine.has_change_log()
+            && let Some(successor) = self.move_session(&session, &subject)
+        {
+            let newer = self.generations.get_engine(&successor).await;
+            let (limits, cursor) =
+                ((&self.context.run.spec.replay).into(), Timestamp(request.timestamp().0 - 1));
+            let histories =
+                Box::pin(fetch_histories(&self.log, limits, &[&request], cursor)).await?;
+            history = histories.into_values().flat_map(|history| history.requests).collect();
+            has_states = newer.wait_for_states(&subject).await?;
+            (engine, session) = (newer, successor);
+        }
+        subject.following_engine = has_states.then(|| engine.clone());
+        history.retain(|earlier| !subject.poison_requests.contains(&earlier.record.header.id));
+        if !history.is_empty() {
+            Box::pin(engine.restore_session(&history, &subject, &session)).await?;
+        }
+        let (pending_guard, attachment) = (Cell::new(pending_guard), OnceCell::new());
+        let take_attachment = || engine.take_attachment(&session, subject.get_end());
+        let release_once = || {
+            if let (Some(release), None) = (release, attachment.get()) {
+                attachment.get_or_init(take_attachment);
+                pending_guard.take();
+                release();
+            }
+        };
+        let release = release.map(|_| &release_once as &dyn Fn());
+        let mut result = self
+            .replay_with_overlapping_writes(&engine, (&subject, has_states), &session, release)
+            .await?;
+        match &mut result {
+            Ok(compared) => {
+                compared.attachment = attachment.into_inner().unwrap_or_else(take_attachment)
+            }
+            Err(_) => session.has_gap.set(true),
+        }
+        engine.start_race_checks(subject, session.generation.clone());
+        Ok(result)
+    }
+
+    /// Returns the successor of `session` on the newest generation before `subject`, if that is a newer one.
+    fn move_session(&self, session: &Session, subject: &Subject) -> Option<Rc<Session>> {
+        let (plan, start) = (self.plan.borrow(), subject.get_start());
+        let current = self.generations.get_generation(session)?;
+        let available = plan.generations.iter().filter(|generation| self.is_available(generation));
+        let newer = select_generation(available, start)
+            .filter(|newer| current.timestamp < newer.timestamp && newer.timestamp <= start)?;
+        let successor = Rc::new(self.generations.create_session(Some(newer), start, false).0);
+        successor.identifiers.swap(&session.identifiers);
+        self.sessions.borrow_mut().replace(subject.request.session, session, successor.clone());
+        Some(session.successor.get_or_init(|| successor).clone())
+    }
+
+    /// Overlapping writes run in the order of their starts. A read sees only the commits of its state. Without
+    /// states, it runs after such writes only if its control does not reproduce production before them.
+    async fn replay_with_overlapping_writes(
+        &self,
+        engine: &Engine,
+        (subject, has_states): (&Subject, bool),
+        session: &Session,
+        release: Option<&dyn Fn()>,
+    ) -> Result<RequestResult, ReplayError> {
+        let request = &subject.request;
+        let is_read = is_safe_method(&subject.production.capture.exchange.request.method);
+        let time = if is_read { subject.get_end() } else { subject.get_start() };
+        let mut writes = self.lookahead.borrow().list_writes_before(&self.context, request, time);
+        if is_read && !has_states && !writes.is_empty() {
+            let result =
+                engine.replay_request((subject, session), request.continuity, None).await?;
+            if !result.as_ref().is_ok_and(|compared| compared.is_inconclusive()) {
+                return Ok(result);
+            }
+        }
+        Box::pin(self.log.fetch_calls(&mut writes, time - MAX_LATENCY)).await?;
+        writes.retain(|write| !subject.poison_requests.contains(&write.record.header.id));
+        for write in writes {
+            if let Some(subject) = self.load_subject(&write).await? {
+                Box::pin(engine.replay_early(&subject, session)).await?;
+            }
+        }
+        engine.replay_request((subject, session), request.continuity, release).await
+    }
+}

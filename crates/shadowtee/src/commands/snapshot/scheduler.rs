@@ -1,0 +1,152 @@
+//! Cuts the active snapshot node's generations when they are due.
+
+use std::convert::Infallible;
+use std::time::Instant;
+
+use anyhow::Context;
+use shadowtee_config::DatabaseConfig;
+use shadowtee_snapshot::{CutReason, Generator, LossDetector, ScheduleInput, find_cut_reason};
+
+use super::create::{get_database_config, register_snapshot, wait_for_replacement};
+use super::heartbeat::ProblemKind;
+use super::retention::remove_expired_generations;
+use super::serve::{MAX_RETRY_INTERVAL, POLL_INTERVAL, Term};
+
+/// Keeps the followers of `generator` current meanwhile.
+pub(super) async fn run_scheduler(
+    term: &Term<'_>,
+    generator: &mut Generator,
+    config: &DatabaseConfig,
+) -> Infallible {
+    let mut scheduler = Scheduler {
+        term,
+        lacks_change_log: generator.has_diverged().then_some(true),
+        generator,
+        failed_at: None,
+        reloaded_at: None,
+        loss_detector: LossDetector::new(term.store.clone(), config.clone()),
+    };
+    let problems = &term.heartbeats.problems;
+    problems.set_problem(ProblemKind::Scheduling, None);
+    loop {
+        let problem = scheduler.run_step().await.err().map(|error| format!("{error:#}"));
+        // A failed cut stays the problem while its retry waits.
+        if problem.is_some() || scheduler.failed_at.is_none() {
+            problems.set_problem(ProblemKind::Scheduling, problem);
+        }
+    }
+}
+
+struct Scheduler<'a> {
+    term: &'a Term<'a>,
+    generator: &'a mut Generator,
+    /// Whether no generation has the follower's change log, after a start or a failed cut. It is
+    /// unknown until the first step has listed the generations.
+    lacks_change_log: Option<bool>,
+    failed_at: Option<Instant>,
+    /// When the last cut that a divergence caused has ended.
+    reloaded_at: Option<Instant>,
+    loss_detector: LossDetector,
+}
+
+impl Scheduler<'_> {
+    async fn run_step(&mut self) -> anyhow::Result<()> {
+        let admin = self.term.admin;
+        let read_cluster = async {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let (status, generations) = tokio::try_join!(
+                admin.controller.get_status(),
+                admin.controller.list_generations()
+            )?;
+            remove_expired_generations(admin, &status, &generations).await;
+            anyhow::Ok((status, generations))
+        };
+        let (status, generations) = self.generator.follow_during(read_cluster).await?;
+        if let Some(fingerprint) = status.fingerprint {
+            self.generator.discard_if_replaced(fingerprint).await;
+        }
+        let config = &get_database_config(admin)?.snapshot;
+        let retry_interval = config.get_min_interval().min(MAX_RETRY_INTERVAL);
+        let is_requested = self.term.store.is_cut_requested();
+        let is_resting =
+            self.failed_at.is_some_and(|failed_at| failed_at.elapsed() < retry_interval);
+        self.report_divergence(status.is_capture_enabled);
+        // The previous process can have stopped between a cut and its registration.
+        let lacks_change_log = *(self.lacks_change_log)
+            .get_or_insert_with(|| self.generator.is_missing_from(&generations));
+        if !is_requested && (!status.is_capture_enabled || is_resting) {
+            return Ok(());
+        }
+        let workers = status.workers.iter().filter(|worker| worker.is_alive);
+        let fingerprint = status.fingerprint.context("no policy is active")?;
+        let newest = generations.iter().rfind(|generation| generation.fingerprint == fingerprint);
+        let input = ScheduleInput {
+            now: status
+                .shards
+                .iter()
+                .flatten()
+                .map(|shard| shard.now)
+                .max()
+                .context("no shard has a leader")?,
+            fingerprint,
+            generations: &generations,
+            partitions: workers.flat_map(|worker| &worker.heartbeat.partitions).collect(),
+            has_diverged: self.generator.has_diverged()
+                || newest.is_some_and(|newest| self.generator.is_superseded_by(newest.timestamp)),
+            has_new_schema: self.generator.has_new_schema(),
+            last_reload_age: self.reloaded_at.map(|instant| instant.elapsed()),
+            is_requested: is_requested || lacks_change_log,
+            lost_generation: newest
+                .filter(|newest| self.loss_detector.is_lost(newest))
+                .map(|newest| newest.id),
+        };
+        self.failed_at = None;
+        let Some(reason) = find_cut_reason(config, &input) else { return Ok(()) };
+        tracing::info!("cutting a generation, because {reason}");
+        let result = self.cut_generation().await;
+        self.failed_at = result.is_err().then(Instant::now);
+        self.lacks_change_log = Some(
+            (lacks_change_log || input.has_diverged || input.has_new_schema) && result.is_err(),
+        );
+        if reason == CutReason::Divergence {
+            self.reloaded_at = Some(Instant::now());
+        }
+        self.report_divergence(status.is_capture_enabled);
+        if is_requested {
+            self.term
+                .store
+                .answer_cut_request(result.as_ref().err().map(|error| format!("{error:#}")))?;
+        }
+        result.context("cannot cut a generation")
+    }
+
+    fn report_divergence(&self, is_capture_enabled: bool) {
+        let cause = self.generator.describe_divergence().filter(|_| is_capture_enabled);
+        let problem = cause.map(|cause| {
+            format!(
+                "the change log has ended, so requests lack production's state until the next \
+                 generation: {cause}"
+            )
+        });
+        self.term.heartbeats.problems.set_problem(ProblemKind::Divergence, problem);
+    }
+
+    async fn cut_generation(&mut self) -> anyhow::Result<()> {
+        let snapshot = loop {
+            let builder = self.term.create_builder().await?;
+            let replacement = wait_for_replacement(self.term.admin, builder.masker.fingerprint());
+            self.generator.replace_builder(builder).await;
+            tokio::select! {
+                result = Box::pin(self.generator.create_snapshot()) => break result?,
+                fingerprint = replacement => self.generator.discard_if_replaced(fingerprint).await,
+            }
+            tracing::info!("starting the generation again, because the key or policy has changed");
+        };
+        let generation = self
+            .generator
+            .follow_during(register_snapshot(self.term.admin, &self.term.store, &snapshot))
+            .await?;
+        tracing::info!("generation {} is {}", generation.id, snapshot.name());
+        Ok(())
+    }
+}

@@ -1,0 +1,61 @@
+//! The generations on this machine that restored or recreated controllers have lost.
+
+use std::fs;
+use std::path::Path;
+
+use shadowtee_capture::GenerationId;
+use shadowtee_cluster::Generation;
+use shadowtee_database::{Snapshot, SnapshotStore, SnapshotUploader, run_blocking};
+
+use crate::commands::options::Admin;
+
+/// Tells a generation that the catalog has lost from a snapshot that is about to be registered.
+const MARKER_FILE_NAME: &str = "registered";
+
+/// Records that the controllers have registered `generation`.
+pub fn mark_registered(generation: &Generation) {
+    if let Err(error) = fs::File::create(generation.directory.join(MARKER_FILE_NAME)) {
+        tracing::warn!(%error, "cannot mark {} as registered", generation.directory.display());
+    }
+}
+
+fn read_registered_generation(directory: &Path) -> Option<Generation> {
+    fs::metadata(directory.join(MARKER_FILE_NAME)).ok()?;
+    let generation = Snapshot::open(directory).ok()?.to_generation(None);
+    // The controllers reuse the lost IDs, and never count this far. It is exact as a JSON number.
+    let microseconds = generation.timestamp.0 / 1000;
+    Some(Generation { id: GenerationId(microseconds), ..generation })
+}
+
+/// The generations of the controllers' catalog, and those that only this machine still knows.
+pub struct Inventory {
+    pub listed: Vec<Generation>,
+    pub unlisted: Vec<Generation>,
+}
+
+impl Inventory {
+    pub async fn read(admin: &Admin) -> anyhow::Result<Self> {
+        // Before the catalog, which so has every generation that was marked and not lost.
+        let entries = fs::read_dir(SnapshotStore::new(&admin.config).directory());
+        let paths = entries.into_iter().flatten().flatten().map(|entry| entry.path());
+        let mut unlisted = Vec::from_iter(paths.filter_map(|it| read_registered_generation(&it)));
+        let listed = admin.controller.list_generations().await?;
+        if !unlisted.is_empty() {
+            let removed = admin.controller.list_removed_generations().await?;
+            unlisted.retain(|own| {
+                listed.iter().chain(&removed).all(|it| it.timestamp != own.timestamp)
+            });
+            unlisted.sort_by_key(|generation| generation.timestamp);
+        }
+        Ok(Self { listed, unlisted })
+    }
+
+    /// Deletes the unlisted generation `id` from the log, and then from this machine.
+    pub async fn remove_unlisted(self, admin: &Admin, id: GenerationId) -> anyhow::Result<()> {
+        let generations = self.listed.into_iter().chain(self.unlisted);
+        let (removed, remaining): (Vec<_>, Vec<_>) = generations.partition(|it| it.id == id);
+        SnapshotUploader::new(&admin.log).remove_generations(&removed, &remaining).await?;
+        let store = SnapshotStore::new(&admin.config);
+        Ok(run_blocking(move || store.remove_generations(&removed, &remaining)).await?)
+    }
+}

@@ -1,0 +1,146 @@
+//! Another snapshot node, or another process of the same one, continues the change log.
+
+use std::fs;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use shadowtee_cluster::Generation;
+use shadowtee_database::{ChangeLogReader, LoggedTransaction};
+
+use crate::cluster::find_processes;
+use crate::durable_copies::{open_store, start_fixture};
+use crate::fixture::{allocate_address, query_text, wait_until_ok};
+use crate::run_fixture::RunFixture;
+
+const STANDBY_MESSAGE: &str = "standing by with a copy of 1";
+
+/// A reader that stays open, and the transactions that it has returned.
+struct Observer {
+    reader: ChangeLogReader,
+    transactions: Vec<LoggedTransaction>,
+}
+
+impl Observer {
+    fn open(fixture: &RunFixture, data_directory: &str, generation: &Generation) -> Self {
+        let _runtime_guard = fixture.runtime.enter();
+        // The original's directory would lead every reader to the snapshot node's own files.
+        let generation =
+            &Generation { directory: "/missing/original".into(), ..generation.clone() };
+        let reader = open_store(fixture, data_directory).open_change_log_reader(generation);
+        Self { reader: reader.unwrap(), transactions: Vec::new() }
+    }
+
+    /// Reads until the log has set the prices from 1 to `last_price`, each once and in order.
+    fn expect_prices(&mut self, fixture: &RunFixture, last_price: usize) {
+        fixture.runtime.block_on(wait_until_ok(async || {
+            let batch = self.reader.read_batch().await.map_err(|error| error.to_string())?;
+            assert!(!batch.has_ended, "the log has ended");
+            let transactions = batch.transactions.into_iter();
+            self.transactions
+                .extend(transactions.filter(|it| it.changes[0].row.table.name == "items"));
+            let count = self.transactions.len();
+            (count >= last_price)
+                .then_some(())
+                .ok_or(format!("{count} of {last_price} transactions"))
+        }));
+        for (price, transaction) in (1..).zip(&self.transactions) {
+            let row = &transaction.changes[0].row;
+            assert_eq!(row.new_values[1], Some(price.to_string()));
+            // The old value is the follower's own.
+            assert!(price == 1 || row.old_values[1] == Some((price - 1).to_string()), "{row:?}");
+        }
+        assert_eq!(self.transactions.len(), last_price);
+        assert!(self.transactions.is_sorted_by_key(|transaction| transaction.timestamp));
+    }
+}
+
+/// Returns the new price.
+fn raise_price(fixture: &RunFixture) -> usize {
+    fixture.runtime.block_on(async {
+        let query = "UPDATE items SET price = price + 1 RETURNING price";
+        query_text(&fixture.production.connect().await, query).await.parse().unwrap()
+    })
+}
+
+/// Starts a snapshot node as if it were on another machine, with the data directory `name`.
+fn start_node(fixture: &mut RunFixture, name: &str) {
+    let config = fs::read_to_string(fixture.path().join("shadowtee.toml")).unwrap();
+    let settings = format!(
+        "cluster.data_directory = '{name}'\ndatabase.snapshot.listen = '{}'\n",
+        allocate_address()
+    );
+    let file_name = format!("{name}.toml");
+    fs::write(fixture.path().join(&file_name), settings + &config).unwrap();
+    let mut command = fixture.build_own_command(&["snapshot", "serve", "--config", &file_name]);
+    fixture.cluster.spawn(name, &mut command);
+}
+
+/// Keeps raising the price until the node `name` has written `message`, and returns the last price.
+fn raise_price_until(fixture: &RunFixture, name: &str, message: &str) -> usize {
+    shadowtee_testing::wait_until(&format!("{name} writes {message:?}"), || {
+        Some(raise_price(fixture)).filter(|_| fixture.read_stderr(name).contains(message))
+    })
+}
+
+#[test]
+fn a_standby_continues_the_log_of_a_node_that_is_killed_or_paused() {
+    let (mut fixture, generation) = start_fixture();
+    start_node(&mut fixture, "second");
+    let mut observers = ["data", "other"].map(|name| Observer::open(&fixture, name, &generation));
+    raise_price_until(&fixture, "second", STANDBY_MESSAGE);
+
+    fixture.send_signal("snapshot", Signal::STOP);
+    let price = raise_price_until(&fixture, "second", "continuing the change log");
+    observers.iter_mut().for_each(|observer| observer.expect_prices(&fixture, price));
+    fixture.send_signal("snapshot", Signal::CONT);
+    start_node(&mut fixture, "third");
+    raise_price_until(&fixture, "snapshot", STANDBY_MESSAGE);
+    raise_price_until(&fixture, "third", STANDBY_MESSAGE);
+    assert!(fixture.cluster.stop_process("third", Signal::TERM));
+
+    fixture.cluster.stop_process("second", Signal::KILL);
+    fs::rename(fixture.path().join("second"), fixture.path().join("lost")).unwrap();
+    raise_price_until(&fixture, "snapshot", "continuing the change log");
+    let price = raise_price(&fixture);
+    observers.iter_mut().for_each(|observer| observer.expect_prices(&fixture, price));
+    assert_eq!(fixture.list_generations().len(), 1);
+
+    fixture.read_output(&["snapshot", "create"]);
+    let price = raise_price(&fixture);
+    Observer::open(&fixture, "other", &generation).expect_prices(&fixture, price);
+}
+
+#[test]
+fn a_reader_that_is_ahead_of_the_durable_log_gets_no_transaction_twice() {
+    let (mut fixture, generation) = start_fixture();
+    let mut local = Observer::open(&fixture, "data", &generation);
+    let log_node = &find_processes(fixture.get_process_id("up"), "log --name")[0];
+    log_node.send_signal(Signal::STOP);
+    // The upload that is in flight completes when the log node continues.
+    std::thread::sleep(Duration::from_millis(500));
+    let price = (0..3).map(|_| raise_price(&fixture)).max().unwrap();
+    local.expect_prices(&fixture, price);
+    fixture.cluster.stop_process("snapshot", Signal::KILL);
+    log_node.send_signal(Signal::CONT);
+    let mut remote = Observer::open(&fixture, "other", &generation);
+    remote.expect_prices(&fixture, 1);
+
+    let price = raise_price(&fixture);
+    fixture.start_snapshot_node();
+    [local, remote].iter_mut().for_each(|observer| observer.expect_prices(&fixture, price));
+}
+
+#[test]
+fn a_restarted_node_repeats_the_changes_of_the_schema_that_the_log_has() {
+    let (mut fixture, generation) = start_fixture();
+    let mut observer = Observer::open(&fixture, "other", &generation);
+    fixture.execute(
+        "CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1);
+         ALTER TABLE items ADD stock int DEFAULT 5",
+    );
+    observer.expect_prices(&fixture, raise_price(&fixture));
+    fixture.cluster.stop_process("snapshot", Signal::KILL);
+    fixture.start_snapshot_node();
+    fixture.execute("UPDATE events SET id = 2");
+    observer.expect_prices(&fixture, raise_price(&fixture));
+}

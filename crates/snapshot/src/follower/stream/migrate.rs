@@ -1,0 +1,406 @@
+//! Applies a [`Migration`] to the follower and records it in the change log.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use shadowtee_capture::{ColumnSchema, RowChange, RowOperation, TableSchema, Timestamp};
+use shadowtee_database::{LoggedChange, SqlContext};
+use shadowtee_masking::{Action, ColumnType};
+use tokio::task::JoinHandle;
+use tokio_postgres::SimpleQueryMessage;
+
+use super::schema::SourceTables;
+use super::{DatabaseStream, list_file_nodes};
+use crate::build::{SchemaDefinition, SourceView, TableDigest};
+use crate::error::{Result, SchemaConflict, SnapshotError};
+use crate::follower::batch::{Batch, Commit};
+use crate::follower::migration::{Migration, SchemaHistory, split_column_line};
+use crate::masking::ValueMasker;
+use crate::schema::Table;
+use crate::{list_follow_problems, list_unenforced_constraints, quote_identifier};
+
+/// The removal of more rows than this with their partitions is not logged, so it ends the log.
+const MAX_REMOVED_ROW_COUNT: usize = 100_000;
+/// The same holds if the removal would be logged earlier than it happened by more than this.
+const MAX_REMOVAL_LAG: Duration = Duration::from_secs(10);
+/// The kinds of entries that a new column can depend on.
+const TYPE_KINDS: [&str; 3] = ["SCHEMA ", "TYPE ", "DOMAIN "];
+const ATTACHMENT_KINDS: [&str; 2] = ["TABLE ATTACH ", "INDEX ATTACH "];
+const CREATOR_QUERY: &str =
+    "SELECT typrelid, xmin::text::oid FROM pg_type WHERE typrelid = ANY ($1)";
+const POSITION_QUERY: &str = "SELECT (CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() \
+    ELSE pg_current_wal_insert_lsn() END)::text";
+/// The value of the column `$2` in the rows that precede it, in the table `$1` or its partitions.
+const MISSING_VALUE_QUERY: &str = "SELECT (attmissingval::text::text[])[1] FROM pg_attribute \
+    WHERE atthasmissing AND attname = $2::text AND coalesce(pg_partition_root(attrelid), attrelid) = $1::oid LIMIT 1";
+
+fn to_divergence(reason: impl std::fmt::Display) -> SnapshotError {
+    SnapshotError::Diverged(format!("production's schema has changed: {reason}"))
+}
+
+/// Production's schema at one moment.
+struct NewSchema {
+    view: SourceView,
+    tables: SourceTables,
+    definition: SchemaDefinition,
+}
+
+impl NewSchema {
+    fn get_table(&self, oid: u32) -> &Table {
+        self.tables
+            .schema
+            .tables
+            .iter()
+            .find(|table| table.oid == oid)
+            .expect("the objects are of this schema")
+    }
+}
+
+impl DatabaseStream {
+    /// Gives the follower production's current schema. `conflict` is what the stream could not get past.
+    pub(super) async fn migrate_schema(&mut self, conflict: Option<SchemaConflict>) -> Result<()> {
+        self.session = None;
+        self.schema_check.take().inspect(JoinHandle::abort);
+        self.applier.connect(&self.target).await?;
+        let view = SourceView::open(&self.source, None).await?;
+        let (tables, mut history) =
+            (SourceTables::read(&self.builder, &view).await?, self.state.history.clone());
+        if self.applier.applied.position >= history.adoption_position {
+            history.creator_ids.clear();
+        }
+        let is_same_layout = self.state.layout_digest == Some(tables.compute_layout_digest());
+        // A relation of an extension, or one that was dropped at once, needs no dump.
+        if is_same_layout && matches!(conflict, Some(SchemaConflict::Relation(_))) {
+            return self.finish_migration(&tables, history, conflict);
+        }
+        let definition =
+            SchemaDefinition::read(&self.builder, &view, &tables.schema, &self.programs).await?;
+        let mut new = NewSchema { view, tables, definition };
+        let has_changed = Box::pin(self.apply_schema(&mut new, &mut history)).await?;
+        self.schema_checked_at = Instant::now();
+        self.finish_migration(&new.tables, history, conflict.filter(|_| !has_changed))
+    }
+
+    /// `conflict` is one that no change of the schema explains.
+    fn finish_migration(
+        &mut self,
+        tables: &SourceTables,
+        mut history: SchemaHistory,
+        conflict: Option<SchemaConflict>,
+    ) -> Result<()> {
+        match conflict {
+            Some(SchemaConflict::Relation(name)) => {
+                history.ignore_relation(name).map_err(to_divergence)?
+            }
+            Some(SchemaConflict::Mismatch(reason)) => return Err(SnapshotError::Diverged(reason)),
+            None => {}
+        }
+        (self.state.history, self.state.layout_digest) =
+            (history, Some(tables.compute_layout_digest()));
+        self.load_tables(tables)?;
+        self.needs_migration = false;
+        self.applier.log_context(self.state.encode());
+        Ok(())
+    }
+
+    /// Returns whether the follower's schema or its table versions have changed.
+    async fn apply_schema(
+        &mut self,
+        new: &mut NewSchema,
+        history: &mut SchemaHistory,
+    ) -> Result<bool> {
+        let is_unchanged = new.definition.digest == self.state.definition_digest;
+        let file_nodes = list_file_nodes(&self.builder, &new.tables.schema)?;
+        let old = match self.state.objects.clone() {
+            Some(objects) => objects,
+            None if is_unchanged => new.definition.objects.clone(),
+            None => return Err(to_divergence("an earlier release has loaded the follower")),
+        };
+        let objects = &mut new.definition.objects;
+        history.detached_oids.retain(|oid| objects.tables.contains_key(oid));
+        let is_detached = |(oid, table): &(&u32, &TableDigest)| {
+            !table.is_partition() && old.tables.get(oid).is_some_and(TableDigest::is_partition)
+        };
+        history.detached_oids.extend(objects.tables.iter().filter(is_detached).map(|(oid, _)| oid));
+        objects.remove_tables(&history.detached_oids);
+        let migration = Migration::plan(&old, objects, history).map_err(to_divergence)?;
+        self.check_tables(new, &migration, &file_nodes)?;
+        if !migration.is_empty() {
+            let script = self.format_script(new, &migration, history).await?;
+            self.record_new_tables(new, &migration, history).await?;
+            // An index can take hours to build, and an open snapshot holds back production's vacuum.
+            new.view.client.batch_execute("COMMIT").await.describe_sql("end a transaction")?;
+            self.remove_partition_rows(&migration).await?;
+            self.target.execute_migration(&script).await.map_err(to_divergence)?;
+            self.applier.log_migration(&script);
+            history
+                .ignored_names
+                .extend(migration.dropped_tables.values().map(|it| it.name.clone()));
+            history.is_generation_outdated |= migration.has_other_changes;
+            tracing::info!("the follower has repeated a change of production's schema");
+        }
+        let state = &mut self.state;
+        let get_node =
+            |(oid, node): (u32, u32)| (oid, state.file_nodes.get(&oid).copied().unwrap_or(node));
+        state.file_nodes = file_nodes.into_iter().map(get_node).collect();
+        (state.definition_digest, state.objects) =
+            (new.definition.digest, Some(new.definition.objects.clone()));
+        let old_versions =
+            std::mem::replace(&mut state.table_versions, new.tables.versions.clone());
+        Ok(!migration.is_empty() || old_versions != state.table_versions)
+    }
+
+    /// Fails if the rows of a table have changed in a way that neither the stream nor `migration` describes.
+    fn check_tables(
+        &self,
+        new: &NewSchema,
+        migration: &Migration,
+        file_nodes: &BTreeMap<u32, u32>,
+    ) -> Result<()> {
+        let changed_columns = migration.added_columns.iter().chain(&migration.dropped_columns);
+        let altered_oids = BTreeSet::from_iter(changed_columns.map(|(oid, _)| *oid));
+        let changed_partitions =
+            migration.added_oids.iter().map(|oid| &new.definition.objects.tables[oid]);
+        let changed_roots =
+            changed_partitions.chain(migration.dropped_tables.values()).map(|it| &it.root_name);
+        let changed_roots = BTreeSet::from_iter(changed_roots);
+        for (oid, table) in &new.definition.objects.tables {
+            let is_intact = if migration.added_oids.contains(oid) {
+                file_nodes.get(oid).is_none_or(|node| node == oid)
+            } else {
+                let [old, new] = [&self.state.table_versions, &new.tables.versions]
+                    .map(|it| it.get(oid).cloned());
+                let (is_altered, has_new_partitions) =
+                    (altered_oids.contains(oid), changed_roots.contains(&table.root_name));
+                old.unwrap_or_default().can_become(
+                    &new.unwrap_or_default(),
+                    is_altered,
+                    has_new_partitions,
+                ) && (!is_altered || file_nodes.get(oid) == self.state.file_nodes.get(oid))
+            };
+            if !is_intact {
+                let name = table.quote_name();
+                return Err(to_divergence(format_args!(
+                    "{name} is rewritten, or has other types or partitions"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the SQL of `migration`, and adds its columns to `history`.
+    async fn format_script(
+        &self,
+        new: &NewSchema,
+        migration: &Migration,
+        history: &mut SchemaHistory,
+    ) -> Result<String> {
+        let problems = list_follow_problems(&self.builder.config, &self.builder.masker).await?;
+        problems.first().map_or(Ok(()), |problem| Err(to_divergence(problem)))?;
+        let (definition, tables) = (&new.definition, Vec::from_iter(&new.tables.schema.tables));
+        let unenforced =
+            list_unenforced_constraints(&new.view.client, &tables, &self.builder.masker).await?;
+        let added_oids = BTreeSet::from_iter(
+            migration.added_entries.iter().map(|it| definition.objects.entries[it].oid),
+        );
+        if let Some(constraint) = unenforced.iter().find(|it| added_oids.contains(&it.oid)) {
+            return Err(to_divergence(format_args!("masked rows can violate {}", constraint.name)));
+        }
+        let is_type =
+            |description: &str| TYPE_KINDS.iter().any(|kind| description.starts_with(kind));
+        let is_added = |description: &str| migration.added_entries.contains(description);
+        let mut script =
+            definition.format_script(&self.programs, |it| is_added(it) && is_type(it)).await?;
+        script.extend(
+            migration
+                .dropped_tables
+                .values()
+                .map(|it| format!("DROP TABLE IF EXISTS {} CASCADE;\n", it.quote_name())),
+        );
+        // The index of a partition goes with that of its parent, whose name can follow.
+        let indexes = migration.dropped_indexes.join(", ");
+        script.extend((!indexes.is_empty()).then(|| format!("DROP INDEX IF EXISTS {indexes};\n")));
+        for (oid, name) in &migration.dropped_columns {
+            history.dropped_columns.entry(*oid).or_default().insert(name.clone());
+            if let table = new.get_table(*oid)
+                && !table.is_partition()
+            {
+                script += &format!(
+                    "ALTER TABLE {} DROP COLUMN IF EXISTS {};\n",
+                    table.name.quote(),
+                    quote_identifier(name)
+                );
+            }
+        }
+        for table in new.tables.schema.tables.iter().filter(|table| !table.is_partition()) {
+            for column in table
+                .columns
+                .iter()
+                .filter(|it| migration.added_columns.contains(&(table.oid, it.name.clone())))
+            {
+                script += &self.format_added_column(new, table, column, history).await?;
+            }
+        }
+        // A partition that is attached before it has its indexes would get others.
+        let is_attachment = |it: &str| ATTACHMENT_KINDS.iter().any(|kind| it.starts_with(kind));
+        let is_other = |it: &str| is_added(it) && !is_type(it) && !is_attachment(it);
+        script += &definition.format_script(&self.programs, is_other).await?;
+        Ok(script
+            + &definition
+                .format_script(&self.programs, |it| is_added(it) && is_attachment(it))
+                .await?)
+    }
+
+    /// Returns the statements that add `column` to `table` and its partitions, with a masked value in their rows.
+    async fn format_added_column(
+        &self,
+        new: &NewSchema,
+        table: &Table,
+        column: &crate::Column,
+        history: &mut SchemaHistory,
+    ) -> Result<String> {
+        let create_error = || {
+            to_divergence(format_args!(
+                "the new column {:?} of {} is not a plain one",
+                column.name, table.name
+            ))
+        };
+        let line = new.definition.column_lines.get(&(table.oid, column.name.clone()));
+        let (head, default, is_required) =
+            line.and_then(|line| split_column_line(line)).ok_or_else(create_error)?;
+        let row = new.view.client.query_opt(MISSING_VALUE_QUERY, &[&table.oid, &column.name]).await;
+        let value = row
+            .describe_sql("read the value of a new column")?
+            .and_then(|row| row.get::<_, Option<String>>(0));
+        let mask = |text: String| {
+            let (mut masker, mut output) =
+                (ValueMasker::new(&self.builder.masker, table, column), String::new());
+            masker.mask_value(&text, &mut output).map(|()| output).map_err(|_| create_error())
+        };
+        let value = value.map(mask).transpose()?;
+        for member in new.tables.schema.tables.iter().filter(|it| it.root_name == table.name) {
+            // The old row of a deletion omits both a null and a column that it precedes.
+            if value.is_some()
+                && member.has_storage
+                && !member.columns.iter().any(|it| it.is_replica_identity)
+            {
+                return Err(create_error());
+            }
+            history
+                .added_columns
+                .entry(member.oid)
+                .or_default()
+                .insert(column.name.clone(), value.clone());
+        }
+        let literal = value.map_or("NULL".into(), |text| {
+            format!("E'{}'", text.replace('\\', "\\\\").replace('\'', "''"))
+        });
+        let (alter, name) =
+            (format!("ALTER TABLE {}", table.name.quote()), quote_identifier(&column.name));
+        let constraint = if is_required { " NOT NULL" } else { "" };
+        let action =
+            default.map_or("DROP DEFAULT".into(), |default| format!("SET DEFAULT {default}"));
+        Ok(format!(
+            "{alter} ADD {head} DEFAULT {literal}{constraint};\n{alter} ALTER {name} {action};\n"
+        ))
+    }
+
+    async fn record_new_tables(
+        &self,
+        new: &NewSchema,
+        migration: &Migration,
+        history: &mut SchemaHistory,
+    ) -> Result<()> {
+        if migration.added_oids.is_empty() {
+            return Ok(());
+        }
+        let (client, oids) = (&new.view.client, Vec::from_iter(&migration.added_oids));
+        let action = "read production's new tables";
+        let rows = client.query(CREATOR_QUERY, &[&oids]).await.describe_sql(action)?;
+        history
+            .creator_ids
+            .extend(rows.iter().map(|row| (row.get::<_, u32>(0), row.get::<_, u32>(1))));
+        let row = client.query_one(POSITION_QUERY, &[]).await.describe_sql(action)?;
+        history.adoption_position = row.get::<_, &str>(0).parse()?;
+        Ok(())
+    }
+
+    /// Logs the deletion of the rows of each dropped partition, which leave their root without a row change.
+    async fn remove_partition_rows(&mut self, migration: &Migration) -> Result<()> {
+        let mut changes = Vec::new();
+        for table in
+            migration.dropped_tables.values().filter(|it| it.is_partition() && it.has_storage)
+        {
+            let is_masked = |column: &String| {
+                let ((schema, name), column_type) =
+                    (&table.root_name, ColumnType::Text { max_length: None });
+                self.builder.masker.create_column_masker(schema, name, column, column_type).action()
+                    != Action::Keep
+            };
+            let has_root =
+                migration.dropped_tables.values().all(|other| other.name != table.root_name);
+            if has_root && table.partition_key.iter().any(is_masked) {
+                return Err(to_divergence(format_args!(
+                    "masking has moved the rows of {}",
+                    table.quote_name()
+                )));
+            } else if has_root && changes.len() <= MAX_REMOVED_ROW_COUNT {
+                changes.extend(self.list_deletions(table).await?);
+            }
+        }
+        let (applied, change_count) = (&self.applier.applied, changes.len());
+        let Some(id) = applied.last_commit.filter(|_| change_count > 0) else { return Ok(()) };
+        let (timestamp, end) =
+            (applied.log_time.complete_through, Some((applied.position, Timestamp(0))));
+        let time_error = self.builder.read_clock().await?.duration_since(timestamp);
+        if change_count > MAX_REMOVED_ROW_COUNT || time_error > MAX_REMOVAL_LAG {
+            tracing::warn!(
+                "the change log ends, because production has removed a partition with its rows"
+            );
+            self.applier.end_log();
+            return Ok(());
+        }
+        self.applier.log_migration("");
+        let commits = vec![Commit { id, change_count, timestamp, time_error: Duration::ZERO }];
+        self.applier
+            .apply_batch(Batch { changes, commits, truncated_tables: Vec::new(), end })
+            .await?;
+        self.applier.wait_for_log().await;
+        Ok(())
+    }
+
+    /// Returns a deletion for each of the follower's rows in `table`, but stops soon after the limit.
+    async fn list_deletions(&self, table: &TableDigest) -> Result<Vec<LoggedChange>> {
+        let query =
+            format!("SELECT * FROM {} LIMIT {}", table.quote_name(), MAX_REMOVED_ROW_COUNT + 1);
+        let messages = self.target.connect().await?.simple_query(&query).await;
+        let messages = messages.describe_sql("read a partition").map_err(to_divergence)?;
+        let (mut schema, mut changes) = (None, Vec::new());
+        for message in &messages {
+            let SimpleQueryMessage::Row(row) = message else { continue };
+            let schema = schema.get_or_insert_with(|| {
+                let names = row.columns().iter().map(|column| column.name().to_owned());
+                let columns = names.map(|name| ColumnSchema {
+                    is_key: table.key.contains(&name),
+                    name,
+                    ..Default::default()
+                });
+                let (schema, name) = table.name.clone();
+                Arc::new(TableSchema {
+                    schema,
+                    name,
+                    columns: columns.collect(),
+                    ..Default::default()
+                })
+            });
+            let old_values = (0..row.len()).map(|index| row.get(index).map(String::from)).collect();
+            let row = RowChange {
+                old_values,
+                ..RowChange::without_values(schema.clone(), RowOperation::Delete)
+            };
+            changes.push(LoggedChange { row, unchanged_columns: Vec::new() });
+        }
+        Ok(changes)
+    }
+}

@@ -1,0 +1,252 @@
+//! Owns the follower of one of production's servers, and its replication slots.
+
+use shadowtee_capture::Timestamp;
+use shadowtee_cluster::Generation;
+use shadowtee_config::SnapshotMethod;
+use shadowtee_database::run_blocking;
+use shadowtee_overlay::OwnedDirectory;
+use tokio_util::sync::CancellationToken;
+
+use crate::error::{Result, SnapshotError};
+use crate::follower::{Follower, Replica, slot, slot_records};
+use crate::standby::StandbyServer;
+use crate::{SnapshotBuilder, list_server_problems};
+
+/// After this many failed loads in a row, the next one waits for a generation that is due anyway.
+const MAX_FAILED_LOAD_COUNT: u32 = 3;
+
+pub(super) struct FollowedServer {
+    /// One for each of the server's databases.
+    pub(super) databases: Vec<SnapshotBuilder>,
+    pub(super) follower: Option<Follower>,
+    pub(super) has_diverged: bool,
+    /// Why the follower was lost or could not be loaded, until a snapshot has a change log again.
+    divergence_cause: Option<String>,
+    /// Since the last load that succeeded.
+    failed_load_count: u32,
+    /// Whether the snapshot that is being created has tried to load the follower.
+    pub(super) has_tried_load: bool,
+    /// Of the follower's last snapshot.
+    pub(super) last_timestamp: Option<Timestamp>,
+}
+
+impl FollowedServer {
+    pub(super) fn new(databases: Vec<SnapshotBuilder>) -> Self {
+        Self {
+            databases,
+            follower: None,
+            has_diverged: false,
+            divergence_cause: None,
+            failed_load_count: 0,
+            has_tried_load: false,
+            last_timestamp: None,
+        }
+    }
+
+    /// Returns the databases that are to be followed. With `is_required`, an obstacle in the unnamed one is
+    /// an error.
+    pub(super) async fn select_databases(&self, is_required: bool) -> Result<Vec<SnapshotBuilder>> {
+        let first = &self.databases[0];
+        if first.config.snapshot.method == Some(SnapshotMethod::Copy) {
+            return Ok(Vec::new());
+        }
+        let configs = Vec::from_iter(self.databases.iter().map(|it| it.config.clone()));
+        let mut selected = Vec::new();
+        for (builder, problems) in
+            self.databases.iter().zip(list_server_problems(&configs, &first.masker).await?)
+        {
+            let list = problems.join("\n  - ");
+            match &builder.config.name {
+                _ if problems.is_empty() => selected.push(builder.clone()),
+                None if is_required => {
+                    return Err(SnapshotError::Refused(format!(
+                        "database.snapshot.method = \"follow\" is refused. Use \"copy\", or fix this in production:\n  - {list}"
+                    )));
+                }
+                None => tracing::warn!(
+                    "generations are copied without a change log, because:\n  - {list}"
+                ),
+                Some(name) => {
+                    tracing::warn!("{name} is copied without a change log, because:\n  - {list}")
+                }
+            }
+        }
+        Ok(selected)
+    }
+
+    /// Resumes the stopped follower of `databases`, or else continues the change log of `generation`.
+    pub(super) async fn start(
+        &mut self,
+        databases: &[SnapshotBuilder],
+        (standby, generation): (&mut StandbyServer, Option<&Generation>),
+        stop: &CancellationToken,
+    ) -> Result<()> {
+        if !databases.is_empty() && standby.replica.is_none() {
+            self.follower = Box::pin(Follower::resume(databases, stop)).await?;
+        }
+        if let (Some(generation), None) = (generation, &self.follower) {
+            self.follower = Box::pin(self.take_over(databases, standby, generation, stop)).await?;
+        }
+        standby.discard_replica().await;
+        self.has_diverged = !databases.is_empty() && self.follower.is_none();
+        self.last_timestamp = self.follower.as_ref().and_then(Follower::get_log_timestamp);
+        if self.follower.is_none() {
+            self.discard_follower().await;
+        }
+        Ok(())
+    }
+
+    async fn take_over(
+        &self,
+        databases: &[SnapshotBuilder],
+        standby: &mut StandbyServer,
+        generation: &Generation,
+        stop: &CancellationToken,
+    ) -> Result<Option<Follower>> {
+        if databases.is_empty() {
+            // The previous node may have left its slots.
+            let followed = self.databases.iter().filter(|_| standby.replica.is_some());
+            for SnapshotBuilder { config, store, .. } in followed {
+                store.create_slot_marker(&config.snapshot.slot_name)?;
+            }
+            return Ok(None);
+        }
+        // The replica can be on a log that has ended before `generation`.
+        let load = async {
+            while !standby.apply_batches().await? {}
+            Result::<_>::Ok(standby.load_replica(&self.databases, generation).await)
+        };
+        let result =
+            match stop.run_until_cancelled(load).await.ok_or(SnapshotError::Cancelled)?? {
+                Ok(()) if standby.replica.is_none() => return Ok(None),
+                Ok(()) => Replica::promote(&mut standby.replica, databases, stop).await,
+                Err(error) => Err(error),
+            };
+        match result {
+            Ok(follower) => {
+                tracing::info!("continuing the change log of generation {}", generation.id);
+                Ok(Some(follower))
+            }
+            Err(error) if standby.replica.is_some() || stop.is_cancelled() => Err(error),
+            Err(error) => {
+                tracing::warn!("the change log of generation {} ends: {error}", generation.id);
+                Ok(None)
+            }
+        }
+    }
+
+    /// Returns the failure that has ended the change log, while a new snapshot would continue it.
+    pub(super) fn describe_divergence(&self) -> Option<&str> {
+        if self.follower.as_ref().is_some_and(Follower::is_log_interrupted) {
+            return Some(
+                "the follower cannot append to it, or production has removed a large partition",
+            );
+        }
+        self.divergence_cause.as_deref().filter(|_| self.has_diverged)
+    }
+
+    pub(super) fn needs_load(&self) -> bool {
+        self.follower.is_none() && !self.has_tried_load
+    }
+
+    /// Leaves the server without a follower if it cannot be followed at present.
+    pub(super) async fn load_follower(&mut self) -> Result<()> {
+        let databases = self.select_databases(false).await?;
+        self.has_tried_load = true;
+        if databases.is_empty() {
+            self.failed_load_count = 0;
+        }
+        // Production may have been unreachable when the follower was discarded.
+        self.discard_follower().await;
+        if !databases.is_empty() {
+            match Box::pin(Follower::load(&databases)).await {
+                Ok(follower) => self.follower = Some(follower),
+                Err(error) => self.handle_failed_load(&error).await,
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn handle_failed_load(&mut self, error: &SnapshotError) {
+        tracing::warn!("this generation is copied without the follower: {error}");
+        self.failed_load_count += 1;
+        self.divergence_cause = Some(format!("cannot load the follower: {error}"));
+        self.discard_follower().await;
+    }
+
+    /// Discards the follower if it has diverged, and returns whether it had.
+    pub(super) async fn handle_divergence(&mut self) -> bool {
+        let Some(error) = self.follower.as_ref().and_then(Follower::find_divergence) else {
+            return false;
+        };
+        if self.has_tried_load {
+            self.handle_failed_load(&error).await;
+        } else {
+            tracing::warn!("{error}");
+            (self.has_diverged, self.divergence_cause) = (true, Some(error.to_string()));
+            self.discard_follower().await;
+        }
+        true
+    }
+
+    /// The follower, if there is one, has been copied at `timestamp`.
+    pub(super) fn record_cut(&mut self, timestamp: Timestamp) {
+        if self.follower.is_some() {
+            (self.last_timestamp, self.failed_load_count) = (Some(timestamp), 0);
+        }
+    }
+
+    /// The snapshot at `timestamp` is in the store.
+    pub(super) fn record_snapshot(&mut self, timestamp: Timestamp) {
+        self.has_diverged = match self.last_timestamp == Some(timestamp) {
+            true => self.follower.is_none(),
+            false => (1..MAX_FAILED_LOAD_COUNT).contains(&self.failed_load_count),
+        };
+        self.divergence_cause.take_if(|_| self.follower.is_some());
+    }
+
+    /// Also drops the slots, which would otherwise make production keep WAL for nothing.
+    pub(super) async fn discard_follower(&mut self) {
+        self.delete_follower().await;
+        for builder in self.databases.iter().filter(|builder| builder.store.may_have_slot()) {
+            let result = slot::drop_recorded_slot(builder).await;
+            let _ = result.inspect_err(|error| tracing::warn!("{error}"));
+        }
+    }
+
+    /// Deletes the follower, and leaves its slots to the node that has taken over.
+    pub(super) async fn abandon_follower(&mut self) -> Result<()> {
+        self.delete_follower().await;
+        self.databases.iter().try_for_each(|it| slot_records::forget_slot(&it.store, &it.config))
+    }
+
+    async fn delete_follower(&mut self) {
+        if let Some(follower) = self.follower.take() {
+            follower.discard().await;
+        }
+        for SnapshotBuilder { config, store, .. } in &self.databases {
+            if store.may_have_slot() {
+                // The directory of an earlier release is its only marker.
+                let result = store
+                    .end_paused_changes()
+                    .and(store.create_slot_marker(&config.snapshot.slot_name));
+                let _ = result.inspect_err(|error| tracing::warn!("{error}"));
+                let directory = store.get_follower_directory();
+                run_blocking(move || drop(OwnedDirectory::adopt(directory))).await;
+            }
+        }
+    }
+
+    /// Stops the follower and keeps it, with its slots, for the next start.
+    pub(super) async fn stop(&mut self) -> Result<()> {
+        let result = match self.follower.take() {
+            Some(follower) => match follower.stop().await {
+                Ok(()) => return Ok(()),
+                Err(error) => Err(error),
+            },
+            None => Ok(()),
+        };
+        self.discard_follower().await;
+        result
+    }
+}

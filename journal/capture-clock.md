@@ -1,0 +1,75 @@
+# A clock that follows the captures
+
+## Problem
+
+Every request moved the monotonic clock by at least one `call_window` (`branch-engine.md`). An independent test showed the result: a cache with a lifetime
+of 3 s, whose key lacked the customer, was always empty, and all 20 wrong responses matched. The same jumps expired connection pools, and fired every poller
+up to three times for each write. A verdict that waited for its window also blocked its session, so a window could never stay open for long.
+
+The figures are single runs of the dev profile, at a load average of about 100. Counts of steps and executions do not depend on that.
+
+## How far the clock moves
+
+| Option | Result |
+|---|---|
+| Jumps for every request | `delivery`: 11.6 timer steps for each side of a write. The cache case fails. |
+| A separate execution without a request for each gap between two captures | Not measured. It doubles the resets of branches, and is used only for long pauses. |
+| Let the gap pass before the next request, on that request's branch | Not built. A job's writes would change the state that the request sees. |
+| **Let the gap to the next capture pass after the response** | Chosen. `delivery`: 1.1 steps for such a read, and 1.0 for such a write. On `checkout`, 97% of 10,140 executions were of this kind. The cache case passes. |
+
+The next capture is known without waiting: the reader is one `call_window` ahead of what it admits.
+
+## Late work on another request's branch
+
+A late `UPDATE` that runs there may find no row, and then neither side has an effect.
+
+| Option | Result |
+|---|---|
+| Finish the window of a request that inserted a row with a text key | The earlier special case. It missed a conditional update of a row with a serial key, and cost an exact window for each UUID. Deleted. |
+| Finish the window if the request has armed a timer | Not built. An event loop has one timer for everything, and keep-alive timers are always armed. |
+| **Take an unknown SQL statement after a timer as a sign of late work** | Chosen. The statements of pollers are known from the window after the start. Others are checked at their 1st, 16th, 256th execution and so on, and again after each one that a request explained. |
+
+A write to a table that a poller reads keeps its jumps, so that the job runs on that request's row. So does every request of a route that has had late work.
+
+## What failed on the way
+
+- The window was planned before the request waited for its pair. The 100 waiting requests then kept their plans after the route's late work was found, and 2 of
+  10 wrong writes matched. The plan is now made during the turn, and the turn lasts until an unknown effect is explained.
+- Stopping the lagging side at its job's first effect was meant to bring the sides' jobs into phase. It cut a poller off between its call and its commit. Any effect
+  after a timer now ends the gap, and the usual jumps follow.
+- With up to 1,024 open windows from the start, and a job's statements as unknown effects, `delivery` had 449 exact windows in 1,460 executions. A suspicion costs one
+  exact window for each open one, and an exact window closes all, so the limit now grows with the square root of the executions since the last suspicion. With
+  this and the two changes above, it had 124 in 540, of which about 80 were the routes' first two. These were not measured separately.
+- Three jumps reach 15 s, so both sides made a call of 8 s inside a window of 5 s, and 18 of 70 requests were `incomplete_recording`. Exact windows had hidden that
+  while traffic was light. An unanswered call after a second jump is now compared between the sides if the control has one.
+
+- A pause between two captures counted for at most one window. A correct cache of 4 s was then stale after a pause of 6 s, in 3 of 10 requests. My first guess, that
+  rounds without any jump had left it on a spare pair, was wrong. The rest of a pause now passes in an execution without a request.
+
+## Sessions continue while verdicts wait
+
+A request is decided at once, and its session is released. Its task keeps a copy of the session's memory until the window has passed. A suspect executes on that
+copy, and only a further effect gives it a new verdict, which writes nothing to shared state. The alternative, holding the session, would stop every session that has two
+requests within 5 s.
+
+## Order
+
+With 256 requests waiting for one lock, a session's next request went to the end of the queue, so the pair saw sessions in turn instead of in the order of the captures.
+The pair now takes the oldest request, and waits for one that is about to arrive. The guess that this would fix REVIEW-13 was wrong: 48 of 50 reads stayed
+`not_reproduced`. Overlapping requests commit in another order than they respond, and the search for a state fills the caches of spare pairs.
+
+## What remains
+
+On `delivery`, exact windows are 75% of the remaining steps, at 38 each, and observations of jobs 15%. Both are mostly fixed costs for each route and kind of job.
+
+With release builds on 32 cores and 16 partitions, `checkout` went from 973 verdicts/s (963 to 977) at b91d56db to 1,425 (1,300 to 1,426) at 92a3bce2, and its CPU ratio
+from 20.3 to 11.9. That includes the cheaper idle checks and noise measurement, whose own gains are in `execution-cost.md` and `noise-cost.md`. Only 11 cores were busy on average.
+A verdict cost 3.1 ms in the worker and 2.8 ms in PostgreSQL, against a limit of 0.9 ms for two executions of production's SQL. Each partition had only 3,700 requests,
+and pays by itself for its spare pairs and race checks: a run with 8 partitions and 19,416 requests had 1,151 race trials. I guessed that such fixed
+costs dominate, but with twice the requests at 66db8a14 a verdict cost more: 3.4 ms in the worker and 3.4 ms in PostgreSQL. The cause is not measured.
+The worker's profile is flat: idle checks 17%,
+comparison of calls 8%, masking again to find cleared booleans 5%, `malloc` about 8%.
+
+An independent test then found that a spare pair's execution could erase a wrong response of the serving pair, both when the request was mixed with another's late work
+and when its verdict was revised. The serving pair's execution now stands if it has more differences, and so does a first verdict that blames the response. A suspect
+that takes another path on a spare pair is executed after its session's earlier requests.

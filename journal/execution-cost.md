@@ -1,0 +1,66 @@
+# The cost of one execution
+
+## Problem
+
+The example checkout took 8 to 19 times production's CPU time per verdict, where two sides need 2. This entry is about what one
+execution and one start cost, and not about how many a request needs.
+
+All figures are from `make bench-replay` with `checkout`, one partition and four cores, at a load average of 70 to 150 on 32 cores.
+The same build's CPU time then varied by up to 25% between runs, so counts of system calls and shares of a profile decided.
+
+## The limit
+
+Production used 0.9 to 1.2 ms per request. A backend of the serving pair used 0.36 ms per execution, against 0.55 ms in production, and
+the extension had 3% of PostgreSQL's samples. So a branch adds almost nothing to a query. Spare pairs and race trials had over half of
+PostgreSQL's time. The largest item was the worker, with 3.4 to 5 ms per verdict, and a third of that was the idle check.
+
+## Changes
+
+| Change | System calls of the partition's thread per verdict | Of them `pread` |
+|---|---|---|
+| Before | 359 | 211 |
+| The tracer counts started and ended threads, so the thread list is read only after such an event. The tracer and bubblewrap are read only then too. `wchan` alone proves the common waits. | 226 | 119 |
+| No check in the first millisecond of a request, unless an answer waits in virtual time. A dormant thread's counters are read once, not twice. These two were not measured separately. | 189 | 97 |
+
+The first row of changes lowered the worker's CPU time by 8% to 11% in three comparisons on one range. After both, the idle check
+has about 15% of the worker's samples, down from 32%.
+
+A thread that is created with `CLONE_UNTRACED` is not counted. It has no virtual timers either, and containment does not depend on the check.
+
+**Health probes.** Each commit, up to ten a second in each partition, opened a connection to each state server. That proved that no
+backend had been killed. Forking and ending those backends took about 15% of a core per partition. Each backend and the postmaster now keep their process ID in a
+robust futex in the shared memory, which the kernel overwrites before it closes a killed process's sockets. A connection is opened only after that,
+or if none has succeeded for a second, which is as long as an executor waits for a stalled server.
+
+The same probe had a second caller, which showed only in a slow run: every request that had waited for its executor for half of `request_timeout`.
+A backlog of 2,900 requests opened 500 connections in 30 s, which was over half of PostgreSQL's time. All callers now share their probes.
+That change was not measured under an equal backlog.
+
+**Sequences.** A reset stored the position of every sequence, with a linear search for each. The extension now computes a position at
+the first draw, from one offset. This was found by reading, and its gain was not measured.
+
+**The catalog around a migration.** With 2,000 further tables, the query took 1.7 to 2.2 s, twice, because three subqueries scanned a
+materialized CTE for each row. `NOT MATERIALIZED` took 0.5 s with statistics, and 13.9 s without. Index lookups in the catalogs take 0.5 s either way.
+
+**Memory checks.** Without a cgroup, each service's launcher reads `status` ten times a second. It now omits two helper processes and the
+kernel's own entries of `/proc`. Together with the second row above, the helpers' time fell from about 1.0 to 0.6 ms per verdict, in separate runs.
+
+## What did not help, or was not built
+
+| Option | Result |
+|---|---|
+| The worker and all its descendants on one core, to avoid wake-ups across cores | No gain: the worker, services, interceptors and tracers took 6.0 and 7.5 ms, against 6.6 and 6.0. |
+| Starting a helper without the command line's parser | Kept, but it saves 0.15 of a helper's 3 MiB, and not the expected megabyte. Most of the rest is the binary's relocated data. |
+| A release build without LTO | The same distribution as the dev profile |
+| A process's CPU clock in place of each thread's `schedstat` | Not built. Steal-time accounting can hide a short run, so the check would be inexact. |
+| No stop at the exit of a timed wait | Not built. The real timeout would then stay, and fire early. Tracing costs about 4% of all CPU time. |
+| Sharing unchanged TOAST values with the old row version | Not built. `heap_insert` copies them, and the report must still print both versions. |
+
+## What remains
+
+Starting a sandbox takes 0.1 to 0.2 s of CPU time. The largest parts are relocating this binary in nine processes, and bubblewrap's reading of
+`mountinfo` and its `pivot_root`. A pair has twelve helper processes, with 34 MiB. In the worker, two thirds of the time is outside executions: about a
+quarter compares rounds, each several times, and a tenth is the allocator.
+
+The last run had a CPU ratio of 8.0, with 7,576 requests and the dev profile. In ms per verdict, the worker had 3.3, PostgreSQL 2.6,
+the services 1.5, and the interceptors, tracers and other helpers 1.0. The target of 3 is missed.

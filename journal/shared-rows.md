@@ -1,0 +1,42 @@
+# Rows that only the candidate writes, across partitions
+
+## Problem
+
+Production's rows lack the columns and tables that the candidate's migration adds, so their values exist only as the differences of the requests
+that wrote them. Each partition knew its own. With two partitions, these scripts showed the results:
+
+| Script | Before | After |
+|---|---|---|
+| `replay/wrong_new_column_of_other_partition_matches.py` | 9 of 20 wrong reads matched | 20 mismatches |
+| `failover/failover_loses_shared_rows.py` | 20 of 20 correct reads were mismatches | 20 matches |
+| `replay/new_column_of_request_in_flight.py` | 9 of 10 correct reads were `state` | 10 matches |
+| `replay/sum_of_new_column_is_mismatch.py` | False mismatches | 12 matches |
+| `replay/new_column_hides_regression.py` | The regression was `state`, and the gate passed | The gate fails |
+
+## Options
+
+Only the first and the last were built. The others were rejected by reasoning, without measurements.
+
+1. **Substitute values, and withhold a mismatch that changes with them.** This was the previous design. It cannot tell a missing value from a regression beside one, and finds no wrong value.
+2. **Every read of such a table waits for the other partitions' cursors.** That is exact. But a waiting request holds its own partition's cursor, which the others wait for, so the
+   whole run advances by one request for each commit, about 10 per second.
+3. **Publish differences apart from commits.** A waiting request still holds back its session's next request, and so the watermark. The run would advance by the
+   shortest gap within any session for each round trip, and the log would need a second kind of entry.
+4. **Share memory between the partitions of one worker.** It needs the log as well for several workers, and keeps all partitions in lockstep behind each confirmation.
+5. **Apply the differences to the candidate's state server.** That alone would remove the limit on retained rows. Its states are append-only, and a difference is known only after its state has been applied.
+6. **Follow the commits, and wait only where a measurement shows a dependence.** This was chosen. The differences were in the commits already, for failovers.
+
+## Details that matter
+
+- The wait follows the rounds. Before them, each partition's first confirmation, which takes seconds, would hold the cursor that the next partition's waits for.
+- A waiting request polls, and stops as soon as a new row changes its result. It then costs the delay of its real writer, not that of the slowest partition.
+- A verdict is held until later executions have finished its window. Two partitions that wait for each other execute nothing, so a pair that is idle for 200 ms during a wait closes its windows.
+- A request waits only for those that ended before its start, so waits form no cycle. A writer that commits and responds later is outside that order, and gets a timeout.
+- Substitution remains for values that nobody can supply. Its result fails the gate, since nothing shows that there was a writer.
+
+## What remains
+
+- A reader with a fallback hides a missing value. Its matches do not wait until one wrong value has been seen on the route, so a rare one can match within the lead of 10 s.
+- A write that reads an added column, such as a counter, is not executed again when an earlier value arrives.
+- Partitions draw equal keys for an added table with a sequence. The first row stays, and the rows count as incomplete.
+- A route whose results need another partition's newest rows advances by one such request for each commit.

@@ -1,0 +1,1 @@
+"""pretix, a ticket shop on Django with Celery and Redis."""

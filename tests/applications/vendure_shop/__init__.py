@@ -1,0 +1,1 @@
+"""Vendure, a GraphQL shop on Node.js with a job queue in PostgreSQL."""
