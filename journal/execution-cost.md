@@ -64,3 +64,25 @@ quarter compares rounds, each several times, and a tenth is the allocator.
 
 The last run had a CPU ratio of 8.0, with 7,576 requests and the dev profile. In ms per verdict, the worker had 3.3, PostgreSQL 2.6,
 the services 1.5, and the interceptors, tracers and other helpers 1.0. The target of 3 is missed.
+
+## The replay benchmark before the later fixes
+
+**The target of 10,000 verdicts/s at a CPU ratio of 3 is missed.** These are three alternating runs of each commit on 32 AMD EPYC cores, with
+`--workloads checkout --rate 3000 --seconds 20 --partitions 16 --timeout 60`, which gives 58,834 requests. No verdict was false.
+
+| | 92a3bce | b91d56d |
+|---|---|---|
+| Correct verdicts/s | 1,426; 1,425; 1,300 | 977; 973; 963 |
+| CPU ratio | 12.7; 10.1; 11.9 | 20.3; 18.3; 20.3 |
+| Requests with a correct verdict | All | 99.95%; 99.6%; 98.4%, at the timeout |
+| CPU time for each verdict in the first run: worker, PostgreSQL, services, sandboxes | 3.1, 2.8, 1.2 and 1.0 ms | 4.7, 4.6, 1.9 and 1.9 ms |
+| First verdict | 2.3 s | 2.3 s |
+
+These are three runs of 66db8a1 on the same hardware, with default settings and rates. Each was stopped at its timeout, and none had a false verdict.
+
+| Workload | Traffic and timeout | Correct verdicts/s | CPU ratio | Requests with a correct verdict by then |
+|---|---|---|---|---|
+| `checkout` | 40 s and 90 s | 1,320; 1,311; 1,312 | 11.8; 11.6; 12.6 | 98% to 99% |
+| `orders` | 10 s and 40 s | 197; 212; 180 | 25; 21; 23 | 38% to 44% |
+| `delivery` | 10 s and 40 s | 1.7; 1.5; 1.4 | 840; 1,160; 902 | 3% |
+

@@ -153,3 +153,70 @@ the worker. So that figure is the example's own cost on two sides. On the fleet 
 
 A saturated partition gives a hot session one of its 32 slots, and the reorder window slides at the
 recorded pace, which is faster than such a replay. So the session trails and finishes last. Not changed.
+
+## The third run's figures
+
+These were measured with the first replay engine, which executed no request again.
+
+One run of the [fleet benchmark](fleet.md) with 300 gateways, on 360 virtual machines with mutual TLS
+and fsync, at commit f76a3af. Their network is a user-space tunnel with a round trip of 3 ms. The light service, its
+candidate and its control are an echo server, and each request and response has a 1 KB JSON body.
+Settings are the defaults, except for `max_lag` in the burst. That build executed no request again. **Four checks failed**, and are in bold in
+this table. Fixes for the late captures and the missing drops have not been tested on a fleet.
+
+| Phase | Requests | User errors | Result |
+|---|---|---|---|
+| One customer through every gateway | 301 | 0 | 300 captures with one session and one set of tokens. The gateway with another key was refused and named. |
+| 400,000/s for 60 s | 24,132,300 | 0 | All saved, compared and matched, at a constant lag of 20 s. **The last 27 finished 4 s later than that.** |
+| Meanwhile, checkout with PostgreSQL at 4,000/s | 240,233 | 0 | Every verdict was right, including 24,434 mismatches. It kept up. |
+| 1.2M/s for 50 s, with the workers slowed, then paused, then the whole log paused for 10 s | 60,369,600 | 0 | 98.3% saved, and 1.1% `session_shed`. The log had caught up 18 s after it resumed. **0.5% were `late`**, which cuts sessions, and **846 of those are missing from the run's ledger**. 54% were compared and matched, and 45% were `shadow_lag`. |
+| 400,000/s for 40 s, losing a log leader, a worker and three gateways | 16,008,240 | 0 | 16,007,070 saved and matched. The other 1,170 are within the 192,058 written off as `gateway_lost`. Appends resumed after 1.42 s on the median gateway, and after **2.04 s** on the one that missed the target of 2 s. |
+
+The cluster's ledger is exact: each surviving tee's count equals its generator's. In the burst, 98% of the compared probe
+requests were in complete ten-request sessions, against 1.3% for random drops at the same rate. After
+the loss, the election took 1.04 s, and the worker's partitions were replaying in 7.6 s.
+
+Milliseconds, for the median gateway and in parentheses the 95th percentile of gateways. Added p99 is
+the range over the phase's 10 s segments.
+
+| Phase | p99 | p99 with the kill switch | Added p99 | Kill switch against itself | Slowest request on any gateway |
+|---|---|---|---|---|---|
+| Peak | 2.62 (5.8) | 2.33 (6.1) | -0.16 to 0.13 (1.8 to 2.7) | -0.13 (1.6) | 124 |
+| Burst | 3.55 (7.8) | 3.50 (7.4) | -0.26 to 0.06 (2.3 to 3.5) | -0.07 (2.5) | 73 |
+| Loss | 2.14 (5.8) | 2.33 (6.1) | -0.30 to -0.13 (2.7 to 2.8) | -0.13 (1.6) | 80 |
+
+The median gateway adds nothing measurable, and the 95th percentile of p99 is within 0.4 ms of its value with the kill switch.
+A single gateway's p99 varies by more than the 1 ms gate between two periods without copying, so these machines
+cannot show the gate for each gateway. Half of the hosts had one core for the gateway, the echo server, the agent and
+the tunnel, and half had two. In the burst their medians added at most 0.32 and 0.08 ms.
+
+| Role | Hosts, and cores each | Cores per 100,000/s | MB/s sent per 100,000/s | Largest resident memory |
+|---|---|---|---|---|
+| Gateway, including the proxying | 300, 2 or 3, of which the generator takes one | 9.5 | | 82 MiB |
+| Agent | The same | 3.8 | 29 | 54 MiB |
+| Log: 16 shards, three replicas, reads included | 24, 6 | 3.3 | 83 | 621 MiB |
+| Worker: 96 partitions with a control, and their interceptors | 24, 8 | 7.5 | 3 | 1,388 MiB |
+| Controller | 3, 4 | 0.1 | 0.3 | 118 MiB |
+
+One replica stored 280 bytes per capture, verdicts included. The checkout's eight partitions ran on
+four more workers. A request there cost 460 µs in the worker and its interceptors, and 1,760 µs in the
+two services and their databases.
+
+## Every run of the scaling experiment
+
+`--phases warmup overload replay`. A log node has one core and leads one shard, and each group of three is offered
+200,000 captures/s, which saturates it. A worker has four cores and three partitions. Every run is shown.
+
+| Size | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| Workers: compared per second, with a control (an earlier build, without LTO) | 28,800 | 53,300 | 119,100 | 240,600 |
+| Share of linear | | 92% | 103% | 104% |
+| Groups of log nodes, with 160 gateways at every size: saved per second (f76a3af) | 106,300; 135,600 | 202,500 | 488,500 | 551,900; 922,300 |
+| Share of linear | | **84%** | 101% | **57%**; 95% |
+| The same, with 20 gateways for each group (fcf7815, no LTO) | 135,400, the mean of 8 | | | 708,700 |
+| Share of linear | | | | **65%** |
+
+**The log does not reliably meet the target of 85%.** Every node is busy, and about 60% of its core goes to the tunnel or is
+stolen, more with more gateways. The 57% was the first run on new machines, whose log came up 4 s into the warm-up.
+Up to 2.3% of the captures that reached the log were `late`, and the slowest shards were offered about four times
+their capacity. In the last run, one gateway host had 1.3 of its 3 cores stolen and fell behind its 10,000 requests/s, which left 21,299 of them unanswered.

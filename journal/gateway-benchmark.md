@@ -88,3 +88,36 @@ target of 0.5 therefore depends on the masker and the compressor, and is still m
 
 The profile also showed the scan for slow copies at 0.34 µs for each request. It now stops at the highest chunk that was ever used,
 and took 0.14 µs in a second profile.
+
+## Before and after the fixes that followed 1932c43
+
+Three runs of `--suites burst --rounds 2` at cdb39f64 alternated with three of 1932c43, on a 32-core machine of their own.
+
+Added p99 is over all six rounds, and CPU is the median of the three runs. Each run's own figure is in parentheses.
+
+| Measure | cdb39f64 | 1932c43 |
+|---|---|---|
+| Gateway: ms added in the worst state | -0.02 (**6.02**, **3.26**, 0.01) | 0.09 (**7.50**, 0.82, 0.30) |
+| Its control | -0.03 (0.09, -0.04, -0.03) | 0.01 (-0.02, 0.01, 0.05) |
+| Module: ms added in the worst state | 0.32 (-0.11, 0.77, **1.25**) | 0.13 (-0.15, 0.93, 0.40) |
+| Its control | 0.08 (-0.35, 0.21, 0.11) | -0.02 (-0.35, 0.08, 0.03) |
+| Agent's CPU µs per request, with the gateway | 34 (34, 34, 33) | 27 (28, 25, 27) |
+| The same with the module | 35 (35, 32, 36) | 29 (30, 29, 29) |
+| Gateway: added CPU over that of Envoy's mirror (target: 0.5) | 0.51 (0.51, 0.64, 0.45) | 0.45 (0.50, 0.45, 0.42) |
+| The same for the module | 0.83 (0.91, 0.78, 0.83) | 0.82 (0.82, 0.55, 0.82) |
+
+Over six rounds both meet the gate, and **the module misses the goal**. The runs in bold exceed the gate. Each of the gateway's has one
+round of 7 to 15 ms, which a median of two rounds does not discard. In the module's, both rounds with the slow candidate were high.
+
+**The module misses the CPU target**, and the gateway is at its limit. The agent's figure is with the
+compression dictionary. Without one, as in a cluster's first 15 s or so, it takes about 10 µs more.
+
+Saturation with 16 KB and 1 MB bodies, of which `docs/performance.md` has the table:
+
+The last two rows are from an earlier build. Without its peers, and beside other cases, the current gateway reached 14,400 to 23,300 at
+16 KB and 534 to 685 at 1 MB, where that build reached 19,500 to 28,600 and 488 to 570. At 1 MB, most of its time is the kernel's TCP stack.
+
+The suite `outage`:
+
+In the one run where growth was computed, memory grew by 0.3 MiB in the last third. Two earlier single runs of the module for 600 s added
+0.6 to 0.7 ms, which these did not reproduce.

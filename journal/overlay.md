@@ -105,3 +105,16 @@ On idle VMs, in tmpfs, with runs of 10 to 12 s. The first row ran on another VM 
   databases no longer recycle segments.
 - `fuser` allocates 16 MiB for each thread, which glibc kept resident. The worker fixes glibc's
   `mmap` threshold for that.
+
+## The backends in a replay
+
+`PYTHONPATH=tests:tests/accuracy .tools/python/bin/python tests/soak/backends.py --backends fuse reflink copy
+--request-count 50000 --request-rate 2000` replayed 49,492 requests of the example checkout, with a control, on a
+701 MB snapshot with 3 million customers. It ran on an idle 32-vCPU VM, with `TMPDIR` on XFS, a release build without
+LTO, no direct reads, and an earlier replay engine. Every verdict was correct. On XFS, `copy` shares extents too.
+
+| Backend | Compared per second | First verdict after, s |
+|---|---|---|
+| `fuse` | 8,178; 7,823; 5,965 | 2.0; 1.8; 2.3 |
+| `reflink` | 8,542; 8,431; 5,231 | 1.9; 2.3; 2.5 |
+| `copy` | 8,443; 8,469; 7,151 | 2.1; 2.4; 2.2 |

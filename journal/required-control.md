@@ -30,3 +30,19 @@ Many tests used the mode as a detector. Without a control, a request that the re
 mismatch, so "no mismatch" proved that every loss had left a gap. With a control both sides differ
 alike, and that assertion holds trivially. The cases of the kill switch, of `setup` and of a restored log
 therefore require the reason `session_gap`. The promise check has `check_reproduction` for the same purpose.
+
+## `make bench` before the branch engine
+
+`make bench` takes 11 minutes on an otherwise idle 32-vCPU AMD EPYC virtual machine, and prints these keys on its last line.
+`ARGUMENTS='--rounds 3 --headline-only'` takes 6, and is how the earlier commit `a28c45d` was measured just
+before, with the same harness. Each column is one run, with an earlier replay engine. The earlier commit's p99 is mostly noise: its control differed by 0.34 ms, against 0.03.
+
+| Key | Result | `a28c45d` | Target |
+|---|---|---|---|
+| `added_p99_ms` | 0.093 | 0.53 | At most 0.1 |
+| `added_cpu_ratio_to_envoy` | **0.555** | 0.69 | At most 0.5 |
+| `gateway_throughput_ratio_to_best_peer` | 5.1 | 4.8 | At least 4 |
+| `log_cpu_us_per_capture` | 6.35 | 8.51 | At most 8 |
+| `compared_per_core_second`, median and range of 3 | 9,881 (9,596 to 10,537) | 9,652 (8,841 to 9,980) | At least 15,000 |
+
+The first is met by less than its noise, and the fifth is missed.
