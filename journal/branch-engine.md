@@ -77,3 +77,15 @@ and six correct requests became mismatches once a real regression was known in t
   words in a kept column now refute the state.
 - Still open: the jumps hide a cache with a short lifetime, and a late write needs no counterpart in production. The first needs a clock that follows the
   captures, and with it sessions that continue while their verdicts wait.
+
+## The order of the search for a state
+
+If the first attempt fails, the worker tries these in order:
+
+1. The state at the request's start, if production lacks one of the control's writes, and the state before the transaction that resembles the control's.
+2. The states around the updates that wrote the differing values. For a read, that can be up to 15 s earlier, since production may have used a cache or a replica.
+3. The other states in flight in which a row or a table that the control read differs, and the times of the request's start and end.
+4. A split view, in which another writer commits between two of the request's first 13 statements.
+
+A search has at most 32 attempts, and stops after 4 on a route where longer searches have recently found nothing. Without a change log there is no search:
+each request runs on the snapshot and its session's own writes. A request that a branch cannot serve, such as one with DDL, gets a [private database](database.md#private-databases).

@@ -73,3 +73,17 @@ comparison of calls 8%, masking again to find cleared booleans 5%, `malloc` abou
 An independent test then found that a spare pair's execution could erase a wrong response of the serving pair, both when the request was mixed with another's late work
 and when its verdict was revised. The serving pair's execution now stands if it has more differences, and so does a first verdict that blames the response. A suspect
 that takes another path on a spare pair is executed after its session's earlier requests.
+
+## The rules that were chosen
+
+| Request | How its call window passes |
+|---|---|
+| One of a route's first two, or one that no other follows within `call_window` | It is **exact**: the worker visits every deadline in it. |
+| One that may have late work: any on a route that has had some, a route's first eight writes, a write without a change log or to a table that a poller reads | The worker visits every deadline up to the latest effect that the route has had. It then **jumps** by a whole `call_window`, which fires all pending timers at once: three times for a write, and once for a read. |
+| Any other | The clock advances only to the next capture's time, so caches and connections last as long as they did in production. |
+
+A longer pause between two captures passes in jumps, of at most 720 windows, and what the sides do differently then fails the gate.
+
+A verdict waits until later executions have advanced every chain of timers by `call_window`, and its session continues meanwhile. If a timer causes an effect or an SQL
+statement of unknown origin, each request whose window is still open is executed again with an exact one, and the one that has it gets a new verdict. At most 16 windows
+are open after that, and up to 1,024 later. After a run's last request, 24 more windows pass, and a kind of effect that only one side has there fails the gate.

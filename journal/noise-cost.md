@@ -50,3 +50,35 @@ further round then restarted a pair. Now a difference only in fields where the c
 - A constant was taken for a duration if it fitted the real latencies within half its change (DURATION-1). In virtual time a duration is exact, so it must now fit within its rounding.
 - A field that had passed the test for a fixed choice was tested again only after 32 equal values (M10). Now a surplus of two standard deviations starts tests, and passed ones back off.
 - Counting several zeros of a padded code as independent evidence would blame a field whose values are mostly small. Three suspicious draws buy further rounds instead (VALUE-2).
+
+## The numbers of rounds that were chosen
+
+A difference of the candidate is confirmed before it counts, because a correct service can also choose at random, for each request or once in each process.
+
+| Difference | It must appear in |
+|---|---|
+| The first in a field of a route, in each worker | 8 rounds, 5 of them in different processes of each side. If the field is noisy, 12 processes. |
+| A later one in that field | The first round, if it is in a response or a call where the control never varies, and otherwise 2 rounds |
+| One where the control's own path varies, as with a random choice of provider | 20 rounds in which only the control takes production's path, or the rounds in which both take it |
+| One where the control has varied, but not on new processes | 20 rounds the first time, and then 8 |
+| A timeout | 2 rounds |
+
+A request has at most 64 rounds on one state. Other requests continue meanwhile, but the partition commits its verdicts in order, so theirs appear later.
+
+## The tests of random values that were chosen
+
+In a text, a path or a token, only the terms that vary are noise. Further rounds of a request find what a format cannot.
+A random value needs none once its field has had 1,024, unless it has occurred before, or has a constant part and differs in its length or in a byte that has never varied.
+
+| In the rounds of one request | Result |
+|---|---|
+| Each side has its own constant value, word or character within the noise, 14 times | `changed`, unless restarts show that each process draws it |
+| Two elements of a shuffled array have opposite orders on the sides, 14 times. Five elements are followed. | `reordered` |
+| The candidate has one value in 16 rounds with new processes in which the control has another | `reused`. A field that passes is tested again for a value that the candidate has clearly more often than the control. |
+
+The claims of a JSON Web Token are compared with the control's, as
+`FIELD.(claims).NAME`. Two random values of four characters or more must be equal on both sides or on neither. One of eight or more must be a part of another, as in `order-TOKEN`, on both sides or on neither. In a row, which has no value of production's, no more words may differ than have
+varied at once. A random value is `reused` if the candidate repeats it within about 65,000 random values, in a field where the
+control has repeated none. Its first occurrence is found only if that request is executed again. All of a field's values are `reused` once
+the candidate has repeated 22 values, and six more for each that the control has, or has always had `0` as the first or last character
+while the control had another 24 times. After three such values, one request is repeated until that is decided.

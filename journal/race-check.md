@@ -47,3 +47,17 @@ Redis has no hold for one command. `CLIENT PAUSE WRITE` gives one: both requests
 A check without a suspicion is two or three trials of two requests, and up to five if their order matters. A class of pairs gets
 one check for each power of 3 of its pairs: 5 for 100 requests, and 13 for a million. A confirmed race costs 40 to 190 trials and three
 restarts of a spare pair, once for each pair of routes. The share of a run's time was not measured.
+
+## The budget and the confirmation that were chosen
+
+Pairs are counted by their routes, and by whether they conflict: they write one stored row, or are writes with one target and
+body. The 1st, 3rd, 9th, 27th and so on of each such class are checked, with the recent partner whose request differs most. All classes
+of two routes together get 8 checks, and one more for every 200 requests. A check with more than four executions counts as several.
+These counts are for each partition and generation.
+
+From its 243rd pair on, a check of one route has one simultaneous overlap for every 81 pairs so far, and at most 243.
+
+A suspected race is confirmed twice, the second time on new processes. Each confirmation repeats both orders, and excuses the
+fields that vary without an overlap. It then needs 12 overlaps in which the candidate equals neither order, among at most 60 for each simultaneous overlap of the check.
+The control gets the same overlaps and up to 48 other offsets, and every field in which it equals neither order is excused. A version
+that is its own control is therefore blamed with a probability of at most 2⁻²⁴ for each field of a check.

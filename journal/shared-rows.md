@@ -40,3 +40,22 @@ Only the first and the last were built. The others were rejected by reasoning, w
 - A write that reads an added column, such as a counter, is not executed again when an earlier value arrives.
 - Partitions draw equal keys for an added table with a sequence. The first row stays, and the rows count as incomplete.
 - A route whose results need another partition's newest rows advances by one such request for each commit.
+
+## The rules that were chosen
+
+The sessions of a run share a difference if it is no regression: a column that the candidate has added, or a write that a rule
+accepts or ignores. Each partition reads the others' from their commits in the log, and stays at most 10 s of recorded time ahead of the slowest,
+unless that has stood still for half of `replay.max_lag`.
+A table keeps its newest 16,384 to 32,768 shared rows.
+
+A request gets the shared rows whose keys or foreign keys occur in its messages, and all of a table that has at most 16. If it reads such a table, it waits for its
+partition's earlier requests, and is executed again if they have changed its rows. Waiting for the other partitions takes a commit each time, so only these requests do:
+
+| Request | It then gets |
+|---|---|
+| One of the first three that differ in a field, or one that differs in a field which shared rows have changed before | The tables' newest 1,024 rows, and then all |
+| A route's first match, or every match once a shared row has caused a mismatch on that route | The rows that it mentions |
+
+No request supplies a value whose writer has not responded yet, was not copied, or preceded the run or a failover by more than 15 minutes. If a mismatch changes when the added columns of recent or mentioned
+rows without a patch get other values, the request waits up to 3 s for their writer. Without one it is `not_reproduced`, which fails the gate. So is a mismatch that has read an added table
+while shared rows are known to be missing.
