@@ -88,4 +88,4 @@ If the first attempt fails, the worker tries these in order:
 4. A split view, in which another writer commits between two of the request's first 13 statements.
 
 A search has at most 32 attempts, and stops after 4 on a route where longer searches have recently found nothing. Without a change log there is no search:
-each request runs on the snapshot and its session's own writes. A request that a branch cannot serve, such as one with DDL, gets a [private database](database.md#private-databases).
+each request runs on the snapshot and its session's own writes. A request that a branch cannot serve, such as one with DDL, gets a [private database](../docs/database.md#private-databases).

@@ -59,3 +59,42 @@ The search is that of `calibrate`. Three decisions of which two are needed took 
 - pretix's HTML page mixes constants, kept numbers and tokens in one text, and stays `masking`.
 - A cleared boolean of a person's record, such as `checkin_attention`, needs a person's decision, and fails the gate until then.
 - Vendure's administrator has its password as its user name, so that login is redacted and refused.
+
+## What a draft keeps
+
+| `suggest` drafts | For |
+|---|---|
+| `keep` | IDs, amounts, times and labels whose names have only [neutral words](../crates/masking/vocabulary/neutral.txt), if every sampled value [fits the name](../docs/masking.md#what-fits-a-name) and nothing above the field is sensitive; keys that the database generates; the history tables of migration tools; the names in a GraphQL document, if its field had no other text; the booleans, numbers, times, codes and dictionary words of a reference table |
+| `mask_as_url` | A link to the service itself. A link that a client sends also gets a route, which may need `optional_routes` in the [gate](../docs/reports.md#release-gate). |
+| `generalize` | Latitudes, longitudes, and `point`, `geometry` and `geography` columns, to 0.01°. If a sampled value is not in degrees, a number is tokenized and such a column redacted. |
+| `types` | `number` or `label` for each kept input of a route whose samples fit one, `word` for kept text outside the decisions, `id` for long numeric IDs, `phone` for digits that another field has after a `+`, `flag` for a redacted field that was only ever `true` or `on`, and `id_map` for an object whose numeric keys are sampled IDs or in a primary key's range |
+| `redact` | Passwords and fields that repeat one, special-category booleans and values with under a million possible tokens, and bodies that cannot be decoded |
+| `redact_as` | [Password hashes](../docs/setup.md#logins). A column that may be personal and whose tokens violate a check constraint. The constant comes from the constraint. Below a personal field, a country's code becomes the most frequent sampled one, and a common word that never varies becomes that word. |
+| `tokenize` | Everything else, however few distinct values it has. That includes free text, credentials, a person's ID that is a user name, and fields below an address or other personal data. |
+
+A reference table holds a catalog or settings: no name of it or of its columns suggests a person, a credential or an activity such as an order, and its foreign keys lead
+only to such tables. A voucher's code is never kept, and a setting's `value` only if no setting is named like a credential, and then with the type `word`. A prefix such as `pretixbase_`, which five tables share and no dictionary has, does not count as an unknown word.
+
+A number in a sampled path is an ID if it has up to 4 digits, is a UUID that a unique column named like an ID has in any row, or is in the range, at most 2^32 wide, of a primary key, except after a noun such as `codes` or `invitations`. Any other must
+equal a field that is named like an ID, or have the length of the noun's ID in a body or a table.
+
+The draft is tested against the database's constraints, and has a comment where one still needs an edit. Fields with the same values get one action:
+
+| Fields | Action |
+|---|---|
+| That share a foreign key, an ID's name, or three values of 8 or more characters | The strictest of theirs, even where a preset keeps one. An ID inside a tokenized object, such as `metadata.order_id`, is kept. |
+| A field such as `item`, whose values are all keys of a table such as `shop_item` | That of `item_id` |
+| A path segment or an input whose values a unique column has. Such a segment is a parameter, even if it has one value. | The column's if the field's name is neutral, and otherwise the stricter |
+| A label with a neutral name and the values of a kept one | `keep` |
+
+A response's field can stay tokenized while its column is kept, since outputs are compared in masked form too.
+
+Decisions have these ranks:
+
+A route needs a section of its own as well, and a section's own rule for the same selector wins. The ranks are:
+
+1. What the control needed in the [trial](../docs/setup.md#the-trial).
+2. Kept identifiers that are text, or that are numbers in a path which names no table.
+3. Kept labels of which some are not dictionary words.
+4. Tokenized labels that the service reads, and booleans that become false.
+5. Kept labels that are all dictionary words.

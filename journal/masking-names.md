@@ -86,3 +86,26 @@ three numbers with the lengths of an American Express card's groups.
 Drafting Stripe's own description, with 612 operations whose schemas refer to each other, was stopped after 120 s at 10 GB.
 Fields with one ID's name were paired each with each, and a body was cut off depth first. Now they are paired with one
 representative, and bodies lose their deepest levels: 11 s and 0.8 GB, and the draft passes its check.
+
+## What fits a name
+
+| Named like | Fits |
+|---|---|
+| A time | A date or a time of day; a Unix time; a duration below 10,000 or a multiple of 600. In OpenAPI, an `integer` or a string with a `date`, `date-time` or `time` format. |
+| An amount | A number with up to 3 decimals, or more for money, rates, distances and durations. A `position`, `page` or the like is an integer of up to 6 digits. OpenAPI's `number` is taken to have many decimals, unless its name is like `count` or `id`. |
+| A label | At most 48 characters without a space or a number with 4 decimals. Up to 256 distinct values that repeat; otherwise up to 32 words, or 8 of any form. |
+| A bare `code` | Nothing, unless the key above it names its kind, as in `error.code` |
+
+A field's route counts as a key above it, and so do its table and schema, even if their words are joined as in `clinic_medicalrecord`.
+In a route or table of health data, credentials or addresses, a draft keeps only serial keys and bookkeeping times such as
+`created_at`. For credentials it also keeps labels, times of events and a user's ID; for addresses, IDs, times and `status`.
+For both it keeps prices, quantities and totals. A route that ends in `login` or the like counts as one of credentials,
+and one of salaries or income is treated as health data is.
+
+No list has every sensitive subject, so a draft also keeps less where a name has a word that the vocabulary lacks:
+
+| Where | Kept only |
+|---|---|
+| A route, a table or a key above the field has an unknown word, as in `/conditions` | Labels whose values all have [known words](../crates/masking/vocabulary/states.txt), such as `active`; a currency, a language or the like |
+| A bare `type`, `kind`, `category`, `class` or `topic` in a person's records, as in `/users/{id}/history` | The same |
+| A person's records whose own name is unknown, as in `/users/{id}/conditions` or a table `conditions` with a `user_id` | Of numbers, times and IDs: money, paging, bookkeeping times, and generated keys |
