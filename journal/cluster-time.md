@@ -129,3 +129,21 @@ One run each of `experiments/fault-costs/measure.py`, on development builds at a
 | An outage of 90 s at 4,000 requests/s ends | 25,050 shed in 16.8 s | 7,318 shed in 1.3 s |
 | A gateway host is destroyed | `gateway_lost` is 16,384 for 32 lost | The estimate is 111 for 40 lost, and the bound 16,255 |
 | Shard 0 is down for 300 s | 23,269 of 165,696 dropped | 0 of 165,624 |
+
+## The rules that were chosen
+
+Cluster time is the monotonic clock of a *reference* plus a constant. The reference is shard 0's leader, or after
+about 6 s without one, the leader of the lowest shard that has one. Every other node measures
+its offset and an error bound each second, and slews to it. An agent that reaches no reference measures against a log node that does. A new reference continues from its own
+estimate, and every bound includes that node's error until it has decayed at 0.1 ms per second. If that error is above three quarters of
+`max_clock_error`, shard 0's leader starts a new timeline from its estimate instead. If a partition leaves
+two references, the bound of an agent that reaches both covers both.
+
+After a reboot of all log hosts, the agents give the log their estimate. No wall clock sets the time, except to start a
+*timeline* when no agent has done so within 3 s. A timeline starts at the median of the log nodes' wall clocks and
+after every saved capture. Captures that were stamped on the previous timeline are dropped. An agent
+adopts a new timeline once its error bound is back near its usual value, or after 10 s of sampling.
+Its first estimate takes up to a quarter of `closing_lag` while round trips vary, and captures wait for it.
+
+Each capture stores the bound on its clock error: half the best round trip to the leader, plus 100 ppm
+of the time since, and 200 ppm after 2 s. The captures of one tee keep their order whatever the error. A request that follows another in production is stamped later by at least its own

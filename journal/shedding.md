@@ -73,3 +73,19 @@ long, and looks standing and growing whenever the latency rises twice. Fewer ses
 
 Shedding now starts only if the latest batch left records behind. Six runs with delays from 400 to 700 ms then shed nothing. The cost: a shard that saves less than 1 MiB in 3 s takes a producer's whole
 queue too, so its captures become late before any is shed.
+
+## The agent's thresholds
+
+- The tees of a shard together have at most as many bytes in flight as it committed in the last half
+  second (1 to 32 MiB), so backlogs cannot saturate the leader's link. After a failure, an empty append finds the leader and the outcome before any record is resent.
+- After `teardown`, a running tee continues as a new producer. Its queued records are discarded.
+- A second thread masks exchanges of 256 KiB or more (32 KiB if compressed), and smaller ones that expand to 2 MiB or take 0.2 s,
+  so small ones never wait for them. When that thread falls behind, only large exchanges are dropped.
+- A capture cannot cause a crash loop. One that the second thread had at an exit is not read again. Any other is tried once more,
+  since the exit may have had another cause.
+- It sheds whole sessions of every shard when a ring or the queues' memory keeps filling past 30%. Once they are
+  below 10%, it keeps every session again within 2 s. The backlog of an outage is meant to shed nothing; see the
+  [known issues](../docs/known-issues.md#overload-and-availability).
+- It sheds whole sessions of one shard when that shard's queue keeps growing past 30% of `closing_lag`,
+  and then keeps as many as the shard saves. A shard that is slow or down causes no shedding on the others. Latency alone, as from a slow
+  fsync, sheds nothing while each append takes the whole queue.

@@ -54,3 +54,13 @@ transaction ID of that server. So interleaved commits cost one round trip each t
 
 One node follows every database; sharing them would need a cut that spans nodes. After a failover, a reader that was ahead of the durable log keeps the former
 writer's timestamps for those transactions, so it can order two commits of different databases differently if they are within the clock error.
+
+## The steps of a failover
+
+| Step | What happens |
+|---|---|
+| 1 | The active node stops, or has sent no heartbeat for 6 s while a standby has. The standby gets the next epoch |
+| 2 | It creates its own file of each change log, and seals the earlier one on a majority of the replicas. The former node can then make nothing durable, so it confirms nothing to production |
+| 3 | It applies the rest of the sealed file up to the last checkpoint, and streams from that WAL position. Production releases the slot of a silent node within 10 s |
+| 4 | A reader continues in the new file, and skips the transactions that it has already got from the old one |
+| 5 | The former node, if it returns, deletes its follower and becomes a standby |
