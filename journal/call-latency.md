@@ -29,3 +29,14 @@ The tee writes a pause as a header frame whose name starts with a colon. Earlier
   while an answer is pending.
 - **Jobs.** A call without context after a timer counts as a job's. The end of a delay is no such timer, or every second call of a request would.
 - **Marks.** The mark for a missing timeout arrives after the call has been collected, so it is copied to the collected call.
+
+## The delays as built
+
+| Part of a call | Replayed as |
+|---|---|
+| The time until the head or the failure | The same delay, less 2 ms. Below 10 ms there is none. |
+| A body that took at least 100 ms | Frames at equal intervals over that time. Server-sent events stay whole. The recording has the pseudo-header `:body-interval`, in milliseconds from the request. |
+| That body's longest pause, from 100 ms | A pause of the same length, after the same share of the body. The recording has `:body-pause`, as milliseconds `@` thousandths of the body. |
+| A call after the response | The same. The call window stays open until its answer or its stall has ended. |
+| A context-free call, or a background job's | The same while a response is awaited, and otherwise no delay. |
+| A two-way stream, or a stub's answer | No delay. |

@@ -42,3 +42,15 @@ check, however long the check took, so it was waiting for the worker.
 A check yields after every 128 threads. With between 50 and 60 threads, the second yield came after the interceptor's
 last reading. A call that arrived just after the first look at the backlog was answered during that yield, so the second
 look found nothing either. The backlog is now checked after the counters are first read.
+
+## The check as built
+
+A sandbox is idle when every thread of its processes, the interceptor and the tracers is asleep at one moment, no
+call waits for the worker, and no virtual timer is due. The processes of a shared PostgreSQL that serve the sandbox count
+too. The worker reads the threads' states between two readings of their scheduler counters, which must be equal.
+TCP acknowledgements are never delayed in a sandbox, so no data is held while everything sleeps. A service with a
+thread that spins is never idle.
+
+Runtimes wait for their own threads in relative sleeps of up to 10 ms: the JVM at a safepoint, and Go in its monitor thread.
+With virtual timers, such a sleep is a deadline like any other. With real timers it counts as busy, unless the thread
+is found in 50 of them in a row, which makes it a poller. **A thread that waits for any other real timer is asleep**, so idleness says nothing about the work behind it.
