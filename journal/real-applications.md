@@ -55,3 +55,18 @@ We found this by reading the code. Without the change, `queued_job_belongs_to_it
   the serving pair's cache knows, although production's token is in the rows. It is inside base64 JSON. No fix has confirmed this.
 - pretix stores a webhook's duration, which is 0 in virtual time. It has differed between the sides in some rounds, and was once taken for a reused random value. The cause is unknown.
 - With regressions, neither application finished 400 requests in 14 minutes on two cores. `docs/application-test.md` has the figures.
+
+## The first runs of the test
+
+These are single runs of a development build with `--set cluster.shard_count=1`, on four or five cores of a busy machine.
+
+| Run | Requests | Verdicts | Correct | False | Gate | Verdicts/s | CPU ratio |
+|---|---|---|---|---|---|---|---|
+| Vendure against itself | 3,267 | 3,267 | 97.7% | 0 | Passes | 2.6 | 18 |
+| Vendure with regressions, stopped after 14 minutes | 258 | 134 | 134 | 0 | | 0.2 | 126 |
+| pretix with regressions, stopped after 16 minutes | 368 | 127 | 127 | 0 | | 0.1 | 80 |
+
+Of Vendure's 75 misses, 74 are payments that are inconclusive (`state`), in sessions that begin with a login. The stopped runs have mismatches for all four of pretix's
+regressions and for two of Vendure's. No run of pretix against itself has finished.
+
+At 92a3bce, with default settings on four shared cores, Vendure against itself had 125 correct verdicts and no other after 15 minutes, although 1,591 requests had been executed.
