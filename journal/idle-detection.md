@@ -54,3 +54,18 @@ thread that spins is never idle.
 Runtimes wait for their own threads in relative sleeps of up to 10 ms: the JVM at a safepoint, and Go in its monitor thread.
 With virtual timers, such a sleep is a deadline like any other. With real timers it counts as busy, unless the thread
 is found in 50 of them in a row, which makes it a poller. **A thread that waits for any other real timer is asleep**, so idleness says nothing about the work behind it.
+
+## A time slice that changes no counter
+
+One CI run reported a false idle in a loop of `fork` and `wait`. The proof of a snapshot assumed that a thread which is on a CPU at the first
+reading of `schedstat` has more run time at the second. With `CONFIG_PARAVIRT_TIME_ACCOUNTING`, the kernel subtracts stolen time, and the
+difference can be 0. A loop of `usleep(20)` on a virtual machine with 14% steal had 3 whole time slices of 668,640 that added nothing. Such a
+thread can wake one whose state was already read, and fall asleep unseen.
+
+| Option | Result |
+|---|---|
+| The count of voluntary switches in `status` | Not built. That file is far longer, and the count rises only after the thread has left its run queue. |
+| A second pass over all states | Not built. It reads the inactive threads again, which cannot be on a CPU. |
+| **A thread whose counters changed must be found blocked before the snapshot starts** | Chosen. It then needs a new time slice to run, and those are counted exactly. It costs one reading for each thread that has run. |
+
+The cause of the CI failure is inferred: the unfixed build passed that test 240 times. A unit test with a simulated `/proc` fails without the fix.

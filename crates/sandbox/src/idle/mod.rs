@@ -1,8 +1,8 @@
 //! Detects that nothing in a sandbox is running.
 //!
 //! One pass over the threads' states is not enough, because work moves from a thread that is read
-//! late to one that was read early. A snapshot is consistent if no thread's scheduler counters change
-//! while the states are read. A thread that waits for a timer counts as asleep, except if the timer is
+//! late to one that was read early. A snapshot is consistent if no thread is on a CPU at its start, and none
+//! gets a time slice while the states are read. A thread that waits for a timer counts as asleep, except if the timer is
 //! virtual and due, or real and a [short sleep](short_sleep).
 
 mod inline;
@@ -112,8 +112,7 @@ impl IdleMonitor {
         if has_backlog() || !self.trees.list_items().pop().is_none_or(is_known) {
             return false;
         }
-        // A running thread is marked as asleep just before it checks for work a last time. If it has
-        // left its CPU only after the first reading of its counters, they have changed.
+        // A thread that has been woken meanwhile is still awake, or has had a time slice.
         if !trees.iter_mut().all(|tree| tree.are_threads_blocked())
             || !trees.iter_mut().all(|tree| tree.are_counters_unchanged())
         {

@@ -51,6 +51,8 @@ pub(super) struct Thread {
     counters: [u8; PREFIX_BYTES],
     /// When `counters` was first read with its value.
     changed_at: Instant,
+    /// Whether it has been found blocked since `changed_at`, so that it cannot run without a new time slice.
+    pub(super) has_left_cpu: bool,
     /// Whether it has run since the tree was last idle.
     pub(super) is_active: bool,
     /// How many times in a row the tree has become idle without it having run.
@@ -72,6 +74,7 @@ impl Thread {
             syscall: None,
             counters: [0; PREFIX_BYTES],
             changed_at: Instant::now(),
+            has_left_cpu: false,
             is_active: true,
             inactive_count: 0,
             is_zombie: false,
@@ -85,6 +88,7 @@ impl Thread {
         let counters = self.schedstat.read_prefix(proc_directory)?;
         if counters != self.counters {
             (self.counters, self.changed_at, self.is_active) = (counters, Instant::now(), true);
+            self.has_left_cpu = false;
         }
         Ok(())
     }

@@ -90,7 +90,7 @@ impl ProcessTree {
         is_awake
     }
 
-    /// Starts a snapshot. Returns false if threads are being created or are ending.
+    /// Starts a snapshot. Returns false if a thread is still on a CPU, or threads are being created or are ending.
     pub(super) fn record_counters(&mut self) -> bool {
         // The list is checked after the counters are read: a thread that creates another one later
         // changes its own counters. The second attempt has an updated list.
@@ -102,6 +102,10 @@ impl ProcessTree {
                 self.is_list_current &= is_alive && (self.timers.is_some() || !thread.is_active);
                 is_alive
             });
+            // Stolen time is subtracted from the run time, so the rest of a time slice may change no counter.
+            if !self.are_selected_threads_blocked(|thread| !thread.has_left_cpu) {
+                return false;
+            }
             let event_count = self.timers.as_deref().map(TreeTimers::get_thread_event_count);
             self.is_list_current &= event_count == self.listed_event_count;
             if self.is_list_current {
@@ -126,13 +130,26 @@ impl ProcessTree {
 
     /// Returns false if a thread is awake, is still on a CPU or a run queue, or is in a short sleep.
     pub(super) fn are_threads_blocked(&mut self) -> bool {
+        if !self.are_selected_threads_blocked(|_| true) {
+            return false;
+        }
+        // The tracer or bubblewrap may be about to reap it.
+        if self.first_checked_pid > 0 && self.has_zombie() {
+            self.first_checked_pid = 0;
+            return false;
+        }
+        true
+    }
+
+    fn are_selected_threads_blocked(&mut self, is_selected: impl Fn(&Thread) -> bool) -> bool {
         let (has_virtual_timers, mut are_blocked) = (self.timers.is_some(), true);
         // The active threads are the likeliest to be awake.
         for is_active in [true, false] {
-            let threads = self.threads.range_mut((self.first_checked_pid, 0)..);
-            for (&id, thread) in threads.filter(|(_, thread)| thread.is_active == is_active) {
+            let threads = (self.threads.range_mut((self.first_checked_pid, 0)..))
+                .filter(|(_, thread)| thread.is_active == is_active && is_selected(thread));
+            for (&id, thread) in threads {
                 match thread.read_state(&self.proc_directory, id, has_virtual_timers) {
-                    ThreadState::Blocked => {}
+                    ThreadState::Blocked => thread.has_left_cpu = true,
                     // Each check must count the short sleeps of all threads.
                     ThreadState::Pausing => are_blocked = false,
                     ThreadState::Awake => {
@@ -141,11 +158,6 @@ impl ProcessTree {
                     }
                 }
             }
-        }
-        // The tracer or bubblewrap may be about to reap it.
-        if self.first_checked_pid > 0 && self.has_zombie() {
-            self.first_checked_pid = 0;
-            return false;
         }
         are_blocked
     }
@@ -214,5 +226,42 @@ impl ProcessTree {
             }
         }
         Ok(has_new_threads)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{self, File};
+
+    use super::*;
+
+    #[test]
+    fn a_thread_that_falls_asleep_during_a_snapshot_is_busy_although_its_counters_are_unchanged() {
+        let directory = tempfile::tempdir().unwrap();
+        let write_state = |letter: &str, function: &str, syscall: &str| {
+            let stat = format!("7 (service) {letter} 1");
+            let files = [
+                ("stat", &*stat),
+                ("wchan", function),
+                ("syscall", syscall),
+                ("schedstat", "9 9 9"),
+            ];
+            for (name, text) in files {
+                fs::write(directory.path().join("7/task/7").join(name), text).unwrap();
+            }
+        };
+        fs::create_dir_all(directory.path().join("7/task/7")).unwrap();
+        write_state("R", "0", "running");
+        let proc_directory = Arc::new(File::open(directory.path()).unwrap().into());
+        // A directory's link count depends on the file system, so the tree does not list its threads.
+        let mut tree = ProcessTree::new(proc_directory, Members::Process(None), None);
+        tree.threads.insert((7, 7), Thread::open(&tree.proc_directory, "7/task/7").unwrap());
+        let mut is_idle = || {
+            let has_started = tree.record_counters();
+            write_state("S", "ep_poll", "232 0x3 0x0 0x1");
+            has_started && tree.are_threads_blocked() && tree.are_counters_unchanged()
+        };
+        assert!(!is_idle());
+        assert!(is_idle());
     }
 }
