@@ -8,7 +8,6 @@ Actual:   Each deposit is a `match`, and the gate passes.
 """
 
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import psycopg2
 
@@ -30,12 +29,6 @@ keep = ["id", "balance", "is_frozen"]
 )
 
 
-@case.add_provider_route("POST /audits")
-def create_audit(request):
-    time.sleep(0.5)
-    return {}
-
-
 @case.add_route("POST /accounts/{account_id}/deposits")
 def add_deposit(request):
     condition = "" if request.is_regressed else " AND NOT is_frozen"
@@ -51,16 +44,20 @@ def test_case(cluster):
     connection = psycopg2.connect(cluster.database_url)
     connection.autocommit = True
     cursor = connection.cursor()
+
+    @case.add_provider_route("POST /audits")
+    def create_audit(_request):
+        time.sleep(0.15)
+        if not IS_CONTROL_RUN:
+            cursor.execute("UPDATE accounts SET is_frozen = false WHERE id = %s", [account_id])
+        time.sleep(0.35)
+        return {}
+
     cluster.start_run()
     cursor.execute("UPDATE accounts SET is_frozen = true")
     time.sleep(1)
     for account_id in ACCOUNT_IDS:
-        with ThreadPoolExecutor() as executor:
-            target = f"/accounts/{account_id}/deposits"
-            executor.submit(cluster.send_request, "deposit", "POST", target)
-            time.sleep(0.15)
-            if not IS_CONTROL_RUN:
-                cursor.execute("UPDATE accounts SET is_frozen = false WHERE id = %s", [account_id])
+        cluster.send_request("deposit", "POST", f"/accounts/{account_id}/deposits")
         cursor.execute("UPDATE accounts SET balance = balance + 70 WHERE id = 1010")
     total = cluster.execute_sql("SELECT sum(balance) FROM accounts WHERE id < 1010").strip()
     print(f"production's deposits total {total}")

@@ -11,6 +11,8 @@ import threading
 import time
 import uuid
 
+import psycopg2
+
 from node_cluster import IS_CONTROL_RUN, Case
 
 HAS_REGRESSION = "--no-regression" not in sys.argv
@@ -49,16 +51,23 @@ def get_order(request):
 
 def test_case(cluster):
     cluster.start_run()
+    connection = psycopg2.connect(cluster.database_url)
     for order_id in range(7100, 7110):
-        payment = threading.Timer(
-            0.2 * IS_CONTROL_RUN,
-            cluster.send_request,
-            ("payment", "POST", f"/orders/{order_id}/payment"),
-            {"session": order_id},
+        payment = threading.Thread(
+            target=cluster.send_request,
+            args=("payment", "POST", f"/orders/{order_id}/payment"),
+            kwargs={"session": order_id},
         )
-        payment.start()
-        time.sleep(0.1)
-        cluster.send_request("poll", "GET", f"/orders/{order_id}", session=order_id)
+        with connection:
+            # The payment's insert waits for this lock, so it follows the poll's response.
+            connection.cursor().execute("LOCK payments IN SHARE MODE")
+            if not IS_CONTROL_RUN:
+                payment.start()
+            time.sleep(0.1)
+            cluster.send_request("poll", "GET", f"/orders/{order_id}", session=order_id)
+            time.sleep(0.1)
+        if IS_CONTROL_RUN:
+            payment.start()
         payment.join()
     for _ in range(100 * HAS_REGRESSION):
         cluster.send_request("paid", "GET", "/orders/7100", session=7100)

@@ -13,7 +13,7 @@ import sys
 import threading
 import time
 
-from node_cluster import IS_CONTROL_RUN, Case, HarnessError, Request, wait_until
+from node_cluster import IS_CONTROL_RUN, Case, Request
 
 case = Case(
     settings={
@@ -59,14 +59,10 @@ def create_order(request):
 
 
 def test_case(cluster):
-    def has_found_job():
-        cluster.send_request("menu", "GET", "/menu")
-        return "has a background job" in cluster.read_node_output("worker", "worker-1")
-
     cluster.start_run()
-    # If no execution has found the job by then, the orders' own rounds look for it.
-    with contextlib.suppress(HarnessError):
-        wait_until(has_found_job, "the worker to find the job", interval_seconds=0.5)
+    # The job runs in this request's call window, so the worker knows it before the first order.
+    cluster.send_request("menu", "GET", "/menu")
+    cluster.wait_for_verdicts()
     for counter_id in range(2, 7):
         cluster.send_request("wrong", "POST", "/orders", {"counter_id": counter_id})
     match_count = cluster.finish_run()["wrong"]["match"]
