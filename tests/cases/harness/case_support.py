@@ -1,8 +1,10 @@
 """What every harness shares."""
 
+import contextlib
 import json
 import os
 import shutil
+import socket
 import sys
 from pathlib import Path
 
@@ -11,6 +13,20 @@ BUG_EXIT_STATUS = 10
 SETTINGS_VARIABLE = "CASE_SETTINGS"
 # A map from dotted keys of shadowtee.toml to TOML values, which replace those of every case.
 SETTING_OVERRIDES = json.loads(os.environ.get(SETTINGS_VARIABLE, "{}"))
+# Below the ephemeral range, so that no outgoing connection takes a port before its server starts.
+unused_ports = iter(range(20_000, 30_000))
+
+
+def allocate_port():
+    """Return a free TCP port that no earlier call has returned."""
+    while True:
+        port = next(unused_ports)
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            return port
+
+
+def allocate_ports(names):
+    return {name: allocate_port() for name in names}
 
 
 def exit_with_summary(is_correct, summary):

@@ -4,7 +4,6 @@ service.
 Environment variables:
     SHADOWTEE               the binary (default: target/release/shadowtee)
     RELEASED_SHADOWTEE      the binary of release 0.1.0, for scripts that upgrade
-    SHADOWTEE_PORT_RANGE    FIRST-LAST, the TCP ports to allocate from (default: 20000-29999)
     TMPDIR                  the parent of the temporary directory
 
 A deployment with a database needs PostgreSQL's `pg_config` on PATH and psycopg2 in the system's
@@ -27,7 +26,7 @@ import time
 import tomllib
 from pathlib import Path
 
-from case_support import SETTING_OVERRIDES, exit_with_summary, write_fixed_key
+from case_support import SETTING_OVERRIDES, allocate_port, exit_with_summary, write_fixed_key
 
 SYSTEM_PYTHON = os.path.realpath(shutil.which("python3", path=os.defpath))
 IS_CONTROL = "--control" in sys.argv
@@ -208,14 +207,8 @@ class Deployment(contextlib.ExitStack):
             self.settings[key] = tomllib.loads(f"value = {value}")["value"]
 
     def get_port(self, name):
-        first_port, last_port = map(
-            int, os.environ.get("SHADOWTEE_PORT_RANGE", "20000-29999").split("-")
-        )
-        while name not in self.ports:
-            port = random.randint(first_port, last_port)
-            with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
-                if port not in self.ports.values():
-                    self.ports[name] = port
+        if name not in self.ports:
+            self.ports[name] = allocate_port()
         return self.ports[name]
 
     def get_address(self, name):

@@ -14,16 +14,11 @@ import tempfile
 import time
 from pathlib import Path
 
-from case_support import exit_with_summary
+from case_support import allocate_port, exit_with_summary
 
 SHADOWTEE = str(Path(os.environ.get("SHADOWTEE", "target/release/shadowtee")).resolve())
 NODE = os.environ.get("NODE", "node")
 IS_CONTROL = "--control" in sys.argv
-
-
-def allocate_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 def is_listening(port):
