@@ -3,19 +3,21 @@
 import argparse
 import json
 import sys
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from fleet.probes import CUSTOMER, SESSION_REQUEST_COUNT
 from fleet.results import Results, summarize_values
-from fleet.schedule import BURST_SEGMENTS, SEGMENT_SECONDS
+from fleet.schedule import BURST_SEGMENTS, SEGMENT_SECONDS, Phase, get_checkout_phase
 from fleet.topology import Topology
+from tests.accuracy.scoring import WRONG_OUTCOMES
 
 MAX_ADDED_P99_MS = 1
 # `closing_lag` plus twice `call_window` is 20 s. A run that needs longer after its end was behind.
 MAX_FINISH_SECONDS = 22
 MIN_CORRECT_RATIO = 0.999
-MAX_FALSE_MISMATCH_RATIO = 0.0001
 MIN_RECALL = 0.99
 MIN_WHOLE_SESSION_RATIO = 0.9
 MAX_LEADER_RECOVERY_SECONDS = 2
@@ -84,22 +86,49 @@ def check_peak(results: Results) -> Outcome:
     }
 
 
-def check_checkout(results: Results) -> Outcome:
-    figures = results.observer["checkout"]
-    score, traffic = figures["score"], figures["traffic"]
-    topology = results.topology
-    roles = {"log": topology.checkout_logs, "worker": topology.checkout_workers}
-    costs = results.compute_costs("peak", topology.checkout_rate, roles)
-    figures["per_100000_requests_per_second"] = costs
+def check_checkout_run(results: Results, phase: Phase, figures: dict[str, Any]) -> Outcome:
+    """Checks the verdicts that a run of the checkout has."""
+    topology, score = results.topology, figures["score"]
+    path = ["runs", figures["run"], "compared"]
+    rate = results.compute_rate(phase.name, *path, timeline="checkout_timeline")
+    roles = {
+        "log": topology.checkout_logs,
+        "worker": topology.checkout_workers[: phase.worker_count],
+    }
+    figures = figures | {"compared_per_second": rate}
+    figures["per_100000_requests_per_second"] = results.compute_costs(phase.name, rate, roles)
     return figures, {
-        "no user error": traffic["error_count"] == 0,
-        "the ledger agrees with the generator": (
-            figures["ledger"]["copied"] == traffic["request_count"]
-        ),
         "the verdicts are correct": score["correct_ratio"] >= MIN_CORRECT_RATIO
-        and score["false_mismatch_ratio"] <= MAX_FALSE_MISMATCH_RATIO
         and score["min_recall"] >= MIN_RECALL,
-        "the run kept up": figures["finish_seconds"] <= MAX_FINISH_SECONDS,
+        "no verdict is wrong": score["outcomes"].keys().isdisjoint(WRONG_OUTCOMES),
+        "every verdict is scored": score["request_count"] == figures["ledger"]["compared"],
+        "the requests ran on production's states": figures["stages"].keys() == {"point_in_time"},
+    }
+
+
+def check_checkout(results: Results) -> Outcome:
+    run = {key: value for key, value in results.observer["checkout"].items() if key != "replays"}
+    figures, checks = check_checkout_run(results, get_checkout_phase(results.phases), run)
+    ledger, traffic = figures["ledger"], figures["traffic"]
+    return figures, checks | {
+        "no user error": traffic["error_count"] == 0,
+        "the ledger agrees with the generator": ledger["copied"] == traffic["request_count"],
+        "everything is compared": ledger["compared"] == traffic["request_count"],
+        "the run kept up": (figures["finish_seconds"] or float("inf")) <= MAX_FINISH_SECONDS,
+    }
+
+
+def check_checkout_replay(results: Results, phase: Phase) -> Outcome:
+    replays = results.observer["checkout"]["replays"]
+    figures, checks = check_checkout_run(results, phase, replays[phase.name])
+    smallest = results.phases[list(replays)[-1]]
+    smallest_figures, _ = check_checkout_run(results, smallest, replays[smallest.name])
+    speedup = figures["compared_per_second"] / smallest_figures["compared_per_second"]
+    size_ratio = (phase.worker_count or 0) / (smallest.worker_count or 0)
+    figures["share_of_linear"] = round(speedup / size_ratio, 2)
+    return figures, checks | {
+        "nothing is dropped": not figures["ledger"]["dropped"],
+        "the backlog outlasted the measurement": figures["ledger"]["pending"] > 0,
     }
 
 
@@ -244,7 +273,7 @@ def main() -> None:
     parser.add_argument("results_directory", type=Path, help="has each host's output directory")
     arguments = parser.parse_args()
     results = Results(Topology.load(arguments.directory), arguments.results_directory)
-    sections = {
+    sections: dict[str, Callable[[Results], Outcome]] = {
         "hosts": check_hosts,
         "tokens": check_tokens,
         "peak": check_peak,
@@ -255,6 +284,9 @@ def main() -> None:
         "replay": check_replay,
         "ledger": check_ledger,
     }
+    for phase in results.phases.values():
+        if phase.worker_count:
+            sections[phase.name] = partial(check_checkout_replay, phase=phase)
     figures, failures = {}, []
     for name, check_section in sections.items():
         if name == "hosts" or name in results.observer or name in results.phases:

@@ -80,12 +80,17 @@ environment.TOKIO_WORKER_THREADS = "1"
     return text
 
 
-def format_checkout_config(topology: Topology, production: str) -> str:
+def format_checkout_config(topology: Topology, production: str, worker_count: int) -> str:
+    """Each of `worker_count` workers gets as many partitions as it has when all are running."""
+    partition_count = (
+        topology.checkout_partition_count * worker_count // len(topology.checkout_workers)
+    )
     program = json.dumps(str(topology.get_program("shadowtee-example")))
     text = format_common_sections(f"{topology.data_directory}/checkout", CHECKOUT_SHARD_COUNT)
     text += f"""[database]
 source_url = "{CHECKOUT_ENVIRONMENT["DATABASE_URL"]}"
 addresses = ["127.0.0.1:{DATABASE_PORT}"]
+snapshot.method = "follow"
 snapshot.address = "{production}:{SNAPSHOT_PORT}"
 snapshot.listen = "{get_listen_address(production, SNAPSHOT_PORT)}"
 [egress]
@@ -93,7 +98,7 @@ origins = ["{CHECKOUT_ENVIRONMENT["PAYMENT_URL"]}", "{CHECKOUT_ENVIRONMENT["SMS_
 [replay]
 candidate = "v2"
 control = "v1"
-sandboxes_per_shard = {topology.checkout_partition_count // CHECKOUT_SHARD_COUNT}
+sandboxes_per_shard = {partition_count // CHECKOUT_SHARD_COUNT}
 [agent."{production}"]
 idle_priority = false
 """
@@ -137,8 +142,12 @@ def write_fleet(topology: Topology, directory: Path, ring_bytes: str) -> None:
     command = [topology.get_program("shadowtee"), "key", "generate", echo_directory / "wrong.key"]
     subprocess.run(list(map(str, command)), check=True, capture_output=True)
     if production := topology.checkout_production:
-        config = format_checkout_config(topology, production)
+        config = format_checkout_config(topology, production, len(topology.checkout_workers))
         write_deployment(topology, directory / "checkout", config, CHECKOUT_POLICY_FILE.read_text())
+        for phase in PHASES:
+            if phase.worker_count and phase.name in topology.phases:
+                config = format_checkout_config(topology, production, phase.worker_count)
+                (directory / "checkout" / f"{phase.name}.toml").write_text(config)
     topology.save(directory)
 
 

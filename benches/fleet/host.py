@@ -11,7 +11,14 @@ from typing import Any
 
 from fleet.machine import Machine
 from fleet.observer import run_observer
-from fleet.roles import Phases, run_gateway, run_log, run_production, run_worker
+from fleet.roles import (
+    Phases,
+    run_checkout_worker,
+    run_gateway,
+    run_log,
+    run_production,
+    run_worker,
+)
 from fleet.schedule import get_end_time, plan_phases, sleep_until
 from fleet.topology import Topology
 
@@ -29,7 +36,6 @@ def start_roles(machine: Machine) -> list[Role]:
     for deployment, role, hosts in [
         ("echo", "controller", topology.controllers),
         ("checkout", "log", topology.checkout_logs),
-        ("checkout", "worker", topology.checkout_workers),
     ]:
         if machine.name in hosts:
             machine.start_node(deployment, role)
@@ -39,6 +45,7 @@ def start_roles(machine: Machine) -> list[Role]:
         (run_gateway, machine.name in topology.gateways),
         (run_log, machine.name in topology.logs),
         (run_worker, machine.name in topology.workers),
+        (run_checkout_worker, machine.name in topology.checkout_workers),
     ]
     return [role for role, is_assigned in roles if is_assigned]
 

@@ -13,16 +13,30 @@ from fleet.configure import CHECKOUT_DATASET
 from fleet.machine import Machine, retry_until
 from fleet.probes import PROBE_ROUTE, send_customer_probes, send_sessions
 from fleet.roles import Phases, start_echo_gateway
-from fleet.schedule import LOSS_SECONDS, Phase, get_end_time, sleep_until
+from fleet.schedule import (
+    LOSS_SECONDS,
+    SCALE_DOWN_SECONDS,
+    Phase,
+    get_checkout_phase,
+    get_end_time,
+    sleep_until,
+)
 from fleet.topology import CHECKOUT_PORTS
-from tests.accuracy.scoring import CHECKOUT_REGRESSIONS, Score, build_checkout_truth
+from tests.accuracy.scoring import (
+    CHECKOUT_REGRESSIONS,
+    Score,
+    Truth,
+    build_checkout_truth,
+    format_misses,
+)
 
 # A run covers this much time without traffic on each side of its phase.
 RUN_MARGIN_SECONDS = 3
 LEDGER_INTERVAL_SECONDS = 2
 STATUS_INTERVAL_SECONDS = 0.2
 RECOVERY_POLL_SECONDS = 25
-REPORT_KEYS = ["ledger", "verdicts", "inconclusive_reasons"]
+MAX_MISS_GROUP_COUNT = 10
+REPORT_KEYS = ["ledger", "verdicts", "inconclusive_reasons", "verdict_delay"]
 
 
 def format_time(wall_time: float) -> str:
@@ -58,7 +72,8 @@ class Observer:
             names.append("recovery")
         if self.machine.topology.checkout_production:
             tasks["checkout"] = self.observe_checkout
-            names.append("checkout")
+            tasks["checkout_timeline"] = lambda: self.poll_ledger("checkout", self.end_time)
+            names += ["checkout", "checkout_timeline"]
         with ThreadPoolExecutor(len(names)) as pool:
             futures = {name: pool.submit(tasks[name]) for name in names}
         results = {
@@ -182,11 +197,11 @@ class Observer:
         return {"run": run} | {key: report[key] for key in REPORT_KEYS}
 
     def observe_checkout(self) -> dict[str, Any]:
-        """Sends checkout sessions during the `peak` phase, and scores every verdict."""
-        machine, phase = self.machine, self.phases["peak"]
+        """Sends checkout sessions, and scores every verdict of the live run and of each replay."""
+        machine, phase = self.machine, get_checkout_phase(self.phases)
         machine.start_node("checkout", "controller")
         self.apply_settings("checkout")
-        retry_until(
+        started = retry_until(
             phase.start_time,
             lambda: machine.query("checkout", "run", "start"),
             "the checkout's run",
@@ -197,16 +212,63 @@ class Observer:
         sleep_until(phase.start_time)
         program = machine.topology.get_program("shadowtee-example")
         traffic = json.loads(machine.run(program, "traffic", *options))
-        stop_time = time.time()
-        self.run_command("checkout", "run", "stop", "--wait")
-        result = {"traffic": traffic, "finish_seconds": time.time() - stop_time}
+        run = str(started["id"])
+        result = {"traffic": traffic, "finish_seconds": self.stop_checkout_run(run)}
         journal = map(json.loads, (machine.directory / "traffic.jsonl").read_text().splitlines())
         truth = {
             record["request_id"]: build_checkout_truth(record["step"], record["regressions"])
             for record in journal
         }
-        lines = self.run_command("checkout", "report", "--format=jsonl").splitlines()
+        replay_phases = [item for item in self.phases.values() if item.worker_count]
+        with ThreadPoolExecutor(len(replay_phases) + 1) as pool:
+            replays = {
+                item.name: pool.submit(self.replay_checkout, item, run, truth)
+                for item in replay_phases
+            }
+            result |= self.score_checkout_run(run, truth)
+        return result | {"replays": {name: future.result() for name, future in replays.items()}}
+
+    def stop_checkout_run(self, run: str) -> float | None:
+        """Returns how long the run took to finish, or None if it had to be cancelled."""
+        stop_time = time.time()
+        deadline = min(
+            (
+                item.start_time - SCALE_DOWN_SECONDS
+                for item in self.phases.values()
+                if item.worker_count
+            ),
+            default=self.end_time + RECOVERY_POLL_SECONDS,
+        )
+        command = self.machine.build_command("checkout", "run", "stop", run, "--wait")
+        try:
+            self.machine.run(*command, timeout=deadline - stop_time)
+        except subprocess.TimeoutExpired:
+            self.run_command("checkout", "run", "stop", run, "--cancel")
+            return None
+        return time.time() - stop_time
+
+    def replay_checkout(self, phase: Phase, live_run: str, truth: Truth) -> dict[str, Any]:
+        """Replays the range of `live_run` at maximum pace, until the end of `phase`."""
+        sleep_until(phase.start_time)
+        options = [f"--range-of={live_run}", "--json"]
+        started = self.run_command(f"checkout/{phase.name}.toml", "run", "start", *options)
+        run = str(json.loads(started)["id"])
+        sleep_until(phase.end_time)
+        self.run_command("checkout", "run", "stop", run, "--cancel")
+        return self.score_checkout_run(run, truth)
+
+    def score_checkout_run(self, run: str, truth: Truth) -> dict[str, Any]:
+        """Scores the requests that have a verdict. `fleet.check` compares their count."""
+        output = self.run_command("checkout", "report", f"--run={run}", "--format=jsonl")
+        lines = list(map(json.loads, output.splitlines()))
+        request_ids = (line["headers"]["x-request-id"] for line in lines)
+        compared_truth = {request_id: truth[request_id] for request_id in request_ids}
         score = Score()
-        score.add_service("checkout", CHECKOUT_REGRESSIONS, truth, list(map(json.loads, lines)))
-        report = machine.query("checkout", "report")
-        return result | {"score": score.summarize()} | {key: report[key] for key in REPORT_KEYS}
+        misses = score.add_service("checkout", CHECKOUT_REGRESSIONS, compared_truth, lines)
+        report = self.machine.query("checkout", "report", "--run", run)
+        stages: Counter[str] = sum(
+            (Counter(item["stages"]) for item in report["routes"]), Counter()
+        )
+        result = {"run": run, "score": score.summarize(), "stages": stages}
+        result["misses"] = format_misses(misses, MAX_MISS_GROUP_COUNT)
+        return result | {key: report[key] for key in REPORT_KEYS}

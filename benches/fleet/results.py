@@ -46,11 +46,11 @@ class Results:
             ]
         )
 
-    def compute_rate(self, phase_name: str, *path: str) -> int:
+    def compute_rate(self, phase_name: str, *path: str, timeline: str = "timeline") -> int:
         """Returns the slope of a counter of the ledger, between 40% and 100% of the phase."""
         phase = self.phases[phase_name]
         points = []
-        for sample in self.observer["timeline"]:
+        for sample in self.observer[timeline]:
             if phase.start_time + phase.seconds * 0.4 <= sample["time"] <= phase.end_time:
                 value = sample
                 for key in path:

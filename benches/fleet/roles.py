@@ -18,6 +18,7 @@ from fleet.machine import Machine, retry_until
 from fleet.schedule import (
     GENERATOR_STARTUP_SECONDS,
     LOSS_SECONDS,
+    SCALE_DOWN_SECONDS,
     SEGMENT_SECONDS,
     Phase,
     sleep_until,
@@ -138,6 +139,20 @@ def run_worker(machine: Machine, phases: Phases) -> dict[str, Any]:
         sleep_until(loss.start_time + LOSS_SECONDS)
         node.kill()
         return {"lost_worker_time": time.time()}
+    return {}
+
+
+def run_checkout_worker(machine: Machine, phases: Phases) -> dict[str, Any]:
+    """Stops the worker before the first phase whose `worker_count` excludes it."""
+    machine.start_node("checkout", "worker")
+    index = machine.topology.checkout_workers.index(machine.name)
+    for phase in phases.values():
+        if phase.worker_count and phase.worker_count <= index:
+            sleep_until(phase.start_time - SCALE_DOWN_SECONDS)
+            # A worker that has exited by itself stays in `processes`, and is reported.
+            if machine.processes["checkout-worker"].poll() is None:
+                machine.processes.pop("checkout-worker").kill()
+            break
     return {}
 
 

@@ -11,6 +11,8 @@ BURST_SEGMENTS = ["healthy", "workers_slowed", "workers_paused", "log_paused", "
 LOSS_SECONDS = SEGMENT_SECONDS
 # A generator is started this long before a phase, and builds its requests meanwhile.
 GENERATOR_STARTUP_SECONDS = 0.5
+# This long before a phase with fewer workers, the others stop. The controller notices after 6 s.
+SCALE_DOWN_SECONDS = 10
 
 
 @dataclass(frozen=True)
@@ -23,6 +25,8 @@ class Phase:
     is_copying: bool = True
     # The configuration file of the live run that compares this phase.
     run_config: str | None = None
+    # The number of the checkout's workers that replay the `checkout` phase in this one.
+    worker_count: int | None = None
     start_time: float = 0
 
     @property
@@ -43,6 +47,9 @@ PHASES = [
     Phase("loss", 40, 45, "peak", run_config="shadowtee.toml"),
     Phase("overload", 30, 20, "burst"),
     Phase("replay", 35, 0, None),
+    Phase("checkout", 150, 50, None),
+    # A run commits little in its first 30 s, while each worker confirms its first differences.
+    *(Phase(f"checkout_replay_{n}", 75, 15, None, worker_count=n) for n in [32, 16, 8, 4, 2, 1]),
 ]
 FLEET_PHASES = ["warmup", "tokens", "peak", "peak_off", "burst_off", "burst", "loss"]
 
@@ -54,6 +61,11 @@ def plan_phases(names: list[str], start_time: float) -> dict[str, Phase]:
             phases[phase.name] = replace(phase, start_time=start_time)
             start_time += phase.seconds + phase.idle_seconds
     return phases
+
+
+def get_checkout_phase(phases: dict[str, Phase]) -> Phase:
+    """Returns the phase in which the checkout has traffic."""
+    return phases.get("checkout") or phases["peak"]
 
 
 def get_end_time(phases: dict[str, Phase]) -> float:

@@ -1,14 +1,12 @@
 """A deployment whose snapshot node follows production, so that the workers have its states."""
 
 from collections.abc import Callable
-from pathlib import Path
 from typing import Any
 
 import tomli_w
-from harness.host import Host
 
 from faults import workload
-from faults.cluster import NODE_PORT
+from faults.cluster import NODE_PORT, WorkloadCluster
 from faults.deployment import Deployment
 from faults.injection import Injector
 from faults.machines import Machine, Node
@@ -19,38 +17,44 @@ CONFIG_FILE_NAME = "snapshot.toml"
 MIN_GENERATION_INTERVAL_SECONDS = 10
 
 
+def configure_follower(config: dict[str, Any]) -> None:
+    config["database"] |= {
+        "source_url": f"postgresql://shop@{PRODUCTION_ADDRESS}:{workload.DATABASE_PORT}/shop",
+        "snapshot": {
+            "method": "follow",
+            "address": f"{workload.ALL_ADDRESSES[SNAPSHOT_NAME]}:{NODE_PORT}",
+            "min_interval": f"{MIN_GENERATION_INTERVAL_SECONDS}s",
+        },
+    }
+    for role, service in config["service"].items():
+        service["command"][-2:] = ["faults.follow_service", role]
+
+
+def start_follower(cluster: WorkloadCluster) -> None:
+    """Prepares production for `follow_service`, and waits for the first generation."""
+    cluster.run_sql(f"ALTER DATABASE shop SET {workload.PRODUCTION_PARAMETER} = on")
+    cluster.run_sql("ALTER TABLE histories ADD COLUMN id bigserial")
+    cluster.start_nodes("snapshot")
+    cluster.query("snapshot list", bool)
+
+
 class SnapshotNode(Node):
     def list_arguments(self) -> list[str]:
         return ["snapshot", "serve", "--config", CONFIG_FILE_NAME]
 
 
 class FollowerDeployment(Deployment):
-    def __init__(self, host: Host, program: Path, rate: int, seed: int) -> None:
-        super().__init__(host, program, rate, seed)
-        self.run_sql(f"ALTER DATABASE shop SET {workload.PRODUCTION_PARAMETER} = on")
-
     def extend_deployment(self, config: dict[str, Any]) -> None:
         machine = self.machines[SNAPSHOT_NAME] = Machine(self.host, SNAPSHOT_NAME, 0)
         node = SnapshotNode(machine, self.program, "snapshot")
         self.nodes["snapshot"] = {SNAPSHOT_NAME: node}
-        config["database"] |= {
-            "source_url": f"postgresql://shop@{PRODUCTION_ADDRESS}:{workload.DATABASE_PORT}/shop",
-            "snapshot": {
-                "method": "follow",
-                "address": f"{machine.address}:{NODE_PORT}",
-                "min_interval": f"{MIN_GENERATION_INTERVAL_SECONDS}s",
-            },
-        }
-        for role, service in config["service"].items():
-            service["command"][-2:] = ["faults.follow_service", role]
+        configure_follower(config)
         # With a `data_directory` of its own, the workers get its files only over the network.
         node_config = config | {"cluster": config["cluster"] | {"data_directory": str(node.disk)}}
         (self.host.directory / CONFIG_FILE_NAME).write_text(tomli_w.dumps(node_config))
 
     def create_snapshot(self) -> None:
-        self.run_sql("ALTER TABLE histories ADD COLUMN id bigserial")
-        self.start_nodes("snapshot")
-        self.query("snapshot list", bool)
+        start_follower(self)
 
 
 class SnapshotInjector(Injector):

@@ -14,27 +14,31 @@ from pathlib import Path
 from harness.host import Host, show_progress
 
 from faults import records
-from faults.checker import Checker, has_failed
+from faults.checker import has_failed
 from faults.cluster import WorkloadCluster, build_config, write_config
-from faults.workload import PRODUCTION_ADDRESS
-
-SNAPSHOT_PORT = 7401
+from faults.follow_checker import create_checker
+from faults.follower import configure_follower, start_follower
+from faults.workload import ALL_ADDRESSES, SNAPSHOT_NAME
 
 
 class RemoteCluster(WorkloadCluster):
     def create_snapshot(self) -> None:
-        self.host.start("snapshot", self.program, "snapshot", "serve")
-        self.query("snapshot list", bool)
+        # Production admits only its own subnet, and the snapshot node may be in another.
+        with Path(self.run_sql("SHOW hba_file").strip()).open("a") as rules:
+            rules.write(f"host all all {ALL_ADDRESSES[SNAPSHOT_NAME]}/32 trust\n")
+        self.run_sql("SELECT pg_reload_conf()")
+        start_follower(self)
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="faults.separate_machines", description=__doc__)
     parser.add_argument("directory", type=Path, help="holds the configuration and the records")
     parser.add_argument("--program", type=Path, default="target/release/shadowtee")
-    parser.add_argument("--rate", type=int, default=3000, help="requests per second")
+    parser.add_argument("--rate", type=int, default=1000, help="requests per second")
     actions = parser.add_subparsers(dest="action", required=True)
     configure = actions.add_parser("configure", help="write the files that every machine needs")
     configure.add_argument("--data-directory", required=True, help="the same on every machine")
+    configure.add_argument("--sandboxes-per-shard", type=int, default=8)
     run = actions.add_parser("run", help="run production and the clients on this machine")
     run.add_argument("--seconds", type=int, required=True)
     run.add_argument("--seed", type=int, default=1)
@@ -44,7 +48,8 @@ def parse_arguments() -> argparse.Namespace:
 def configure_machines(host: Host, arguments: argparse.Namespace) -> None:
     config = build_config(arguments.rate)
     config["cluster"]["data_directory"] = arguments.data_directory
-    config["database"]["snapshot"] = {"address": f"{PRODUCTION_ADDRESS}:{SNAPSHOT_PORT}"}
+    config["replay"]["sandboxes_per_shard"] = arguments.sandboxes_per_shard
+    configure_follower(config)
     host.directory.mkdir(parents=True)
     write_config(host, arguments.program.resolve(), config)
 
@@ -69,7 +74,7 @@ def main() -> int:
             configure_machines(host, arguments)
             return 0
         record_traffic(host, arguments)
-    result = Checker(host.directory).check_promises()
+    result = create_checker(host.directory).check_promises()
     print(json.dumps(result))
     return int(has_failed(result))
 
