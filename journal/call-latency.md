@@ -28,6 +28,8 @@ The tee writes a pause as a header frame whose name starts with a colon. Earlier
 - **Jumps.** A window that jumps over idle timers would end a late call's delay and the client's timeout at once. Every deadline is visited
   while an answer is pending.
 - **Jobs.** A call without context after a timer counts as a job's. The end of a delay is no such timer, or every second call of a request would.
+  But a poller can fire within the 3 ms that count as that end. Its call was then an extra one of the candidate, which left 1 of 1,770 requests of a short
+  accuracy test `not_reproduced`, and made 8 of 10 a mismatch in a script with that phase. Such a call is now a job's if a job has called its endpoint before.
 - **Marks.** The mark for a missing timeout arrives after the call has been collected, so it is copied to the collected call.
 
 ## The delays as built

@@ -58,6 +58,8 @@ pub(crate) struct RunContext {
     pub has_correlated_calls: Cell<bool>,
     /// Whether production has made a call without context.
     pub has_uncorrelated_calls: Cell<bool>,
+    /// The hashes of the endpoints that a side has called without context after a timer.
+    pub job_endpoints: RefCell<foldhash::HashSet<u64>>,
     pub routes: RefCell<Routes>,
     /// The timestamp of the newest request that has started.
     pub replay_position: Cell<Timestamp>,
@@ -157,6 +159,7 @@ impl RunContext {
             has_correlated_calls: Cell::new(false),
             routes: RefCell::default(),
             has_uncorrelated_calls: Cell::new(false),
+            job_endpoints: RefCell::default(),
             replay_position: Cell::new(run.start),
             summary: Rc::default(),
             input_changes: RefCell::default(),

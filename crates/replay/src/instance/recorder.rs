@@ -30,7 +30,7 @@ use crate::content_coding::decode_call_body;
 use crate::context::RunContext;
 use crate::credentials::mark_invalid_signature;
 use crate::recordings::{RecordingSearch, UncorrelatedRecordings};
-use crate::routes::list_targets;
+use crate::routes::{hash_value, list_targets};
 use crate::rpc::CallResponder;
 use crate::run_log::CLOCK_MARGIN;
 use crate::values::Words;
@@ -51,6 +51,8 @@ const MAX_UNOWNED_COUNT: usize = 1 << 16;
 const USUAL_LATENCY: Duration = Duration::from_millis(100);
 /// The kernel records no more destinations.
 const MAX_DESTINATION_COUNT: usize = 8192;
+/// Further endpoints of jobs are not remembered.
+const MAX_JOB_ENDPOINT_COUNT: usize = 1 << 14;
 /// A client that closes a response sooner after its head does not need the body. That is no timeout.
 const MIN_BODY_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long after a side's response the reset of a call that preceded it can be reported.
@@ -580,7 +582,9 @@ impl EffectRecorder {
         // Production's job may have found other work, so only the other side's job is a reference.
         let may_be_jobs =
             index.is_none() && context.is_none() && self.context.has_correlated_calls.get();
-        if let Some(owner) = owner.as_mut().filter(|owner| may_be_jobs && owner.has_fired_timer) {
+        if let Some(owner) =
+            owner.as_mut().filter(|owner| may_be_jobs && self.is_job_call(owner, &request))
+        {
             match owner.select_job_recording(&request, words, is_open) {
                 Some(recording) => {
                     let responder = self.delay_shared_answer(Some(owner), &recording, responder);
@@ -639,6 +643,17 @@ impl EffectRecorder {
         if !is_open {
             owner.add_effect(Effect::Call(ObservedCall { request, answer }));
         }
+    }
+
+    /// Whether `call`, which has no context, follows a timer. If that timer has also ended a delayed answer for
+    /// `owner`, either can have caused the call, so it is a job's only if a job has called its endpoint before.
+    fn is_job_call(&self, owner: &OpenRequest, call: &Request) -> bool {
+        let endpoint = hash_value((&call.method, &call.authority, call.path()));
+        let mut endpoints = self.context.job_endpoints.borrow_mut();
+        if owner.has_fired_timer && endpoints.len() < MAX_JOB_ENDPOINT_COUNT {
+            endpoints.insert(endpoint);
+        }
+        owner.has_fired_timer || (!owner.elapsed.is_zero() && endpoints.contains(&endpoint))
     }
 
     /// Whether the route of `call` was no longer context-free at `time`. A later recording shows that a tee
