@@ -8,7 +8,7 @@ use shadowtee_cluster::Generation;
 use shadowtee_config::Config;
 use shadowtee_database::SnapshotStore;
 
-use crate::cluster::{find_processes, wait_until};
+use crate::cluster::{find_processes, pause_process, wait_until};
 use crate::fixture::wait_until_ok;
 use crate::run_fixture::{FOLLOW, RunFixture};
 
@@ -84,7 +84,7 @@ fn a_log_that_lacks_a_generation_gets_it_and_deletes_it_without_the_snapshot_nod
     let (mut fixture, generation) = start_fixture();
     let files_directory = fixture.cluster.path().join("data/log/only/files");
     let log_node = &find_processes(fixture.get_process_id("up"), "log --name")[0];
-    log_node.send_signal(Signal::STOP);
+    pause_process(log_node);
     fs::rename(&files_directory, fixture.cluster.path().join("lost")).unwrap();
     // `up` restarts it.
     log_node.send_signal(Signal::KILL);

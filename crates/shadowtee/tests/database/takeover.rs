@@ -1,13 +1,12 @@
 //! Another snapshot node, or another process of the same one, continues the change log.
 
 use std::fs;
-use std::time::Duration;
 
 use rustix::process::Signal;
 use shadowtee_cluster::Generation;
 use shadowtee_database::{ChangeLogReader, LoggedTransaction};
 
-use crate::cluster::find_processes;
+use crate::cluster::{find_processes, pause_process};
 use crate::durable_copies::{open_store, start_fixture};
 use crate::fixture::{allocate_address, query_text, wait_until_ok};
 use crate::run_fixture::RunFixture;
@@ -114,14 +113,15 @@ fn a_standby_continues_the_log_of_a_node_that_is_killed_or_paused() {
 fn a_reader_that_is_ahead_of_the_durable_log_gets_no_transaction_twice() {
     let (mut fixture, generation) = start_fixture();
     let mut local = Observer::open(&fixture, "data", &generation);
+    // The first price must be durable before the log node stops.
+    Observer::open(&fixture, "other", &generation).expect_prices(&fixture, 1);
     let log_node = &find_processes(fixture.get_process_id("up"), "log --name")[0];
-    log_node.send_signal(Signal::STOP);
-    // The upload that is in flight completes when the log node continues.
-    std::thread::sleep(Duration::from_millis(500));
+    pause_process(log_node);
     let price = (0..3).map(|_| raise_price(&fixture)).max().unwrap();
     local.expect_prices(&fixture, price);
     fixture.cluster.stop_process("snapshot", Signal::KILL);
-    log_node.send_signal(Signal::CONT);
+    // This discards the uploads in its sockets. `up` restarts it.
+    log_node.send_signal(Signal::KILL);
     let mut remote = Observer::open(&fixture, "other", &generation);
     remote.expect_prices(&fixture, 1);
 

@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use serde_json::json;
 use shadowtee_testing::processes::ProcessHandle;
 
-use crate::cluster::{find_processes, wait_until};
+use crate::cluster::{find_processes, pause_process, wait_until};
 use crate::fixture::Fixture;
 
 const HALF_PAUSE: std::time::Duration = std::time::Duration::from_millis(2500);
@@ -22,13 +22,6 @@ fn start_faulty_run() -> (Fixture, u32) {
 fn check_process_name(process: &ProcessHandle, expected_name: &str) -> Result<(), String> {
     let name = fs::read_to_string(format!("/proc/{}/comm", process.pid)).unwrap_or_default();
     if name.trim() == expected_name { Ok(()) } else { Err(format!("the process is named {name}")) }
-}
-
-/// After SIGSTOP, the other threads of `process` run until the one that gets the signal is scheduled.
-fn check_threads_stopped(process: &ProcessHandle) -> Result<(), String> {
-    let threads = fs::read_dir(format!("/proc/{}/task", process.pid)).unwrap().flatten();
-    let mut statuses = threads.flat_map(|thread| fs::read_to_string(thread.path().join("status")));
-    statuses.find(|status| !status.to_lowercase().contains("state:\tt")).map_or(Ok(()), Err)
 }
 
 fn find_waiting_service(worker_id: u32) -> Result<ProcessHandle, String> {
@@ -142,8 +135,7 @@ fn a_call_with_a_short_timeout_while_the_interceptor_or_the_worker_is_paused_is_
             }
         };
         let paused_process = find_processes(worker_id, "").into_iter().find(is_paused).unwrap();
-        paused_process.send_signal(Signal::STOP);
-        wait_until(|| check_threads_stopped(&paused_process));
+        pause_process(&paused_process);
         // The call starts during the pause, which then lasts for 25 times its timeout.
         std::thread::sleep(HALF_PAUSE);
         service.try_send_signal(Signal::USR1);

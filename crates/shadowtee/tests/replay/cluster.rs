@@ -33,6 +33,16 @@ pub fn find_processes(process_id: u32, text: &str) -> Vec<ProcessHandle> {
     processes
 }
 
+/// Sends SIGSTOP and waits for every thread. They run until the one that gets the signal is scheduled.
+pub fn pause_process(process: &ProcessHandle) {
+    process.send_signal(Signal::STOP);
+    wait_until(|| {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", process.pid)).unwrap().flatten();
+        let mut statuses = threads.flat_map(|it| std::fs::read_to_string(it.path().join("status")));
+        statuses.find(|status| !status.to_lowercase().contains("state:\tt")).map_or(Ok(()), Err)
+    });
+}
+
 pub struct Cluster {
     pub gateway: SocketAddr,
     pub recorder: SocketAddr,
