@@ -317,6 +317,11 @@ impl ServerMonitor {
         self.log.check_failures()
     }
 
+    /// Returns the end of the server's log.
+    pub fn get_last_log_lines(&self) -> String {
+        self.log.get_last_lines()
+    }
+
     /// Fails unless the server accepts a new connection.
     pub async fn check_connection(&self) -> Result<()> {
         self.connector.connect("template1").await.map(drop)

@@ -20,7 +20,7 @@ use crate::sequences::set_sequences;
 use crate::server::add_default_partitions;
 use crate::{StateError, StateServerSpec};
 
-/// After the applier has failed, how long to wait for the server's own account of why.
+/// After the applier or the self-test has failed, how long to wait for the server's own account of why.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// All executors together would reach a limit that one of them does not.
 const REMOVE_CONNECTION_LIMITS: &str = "\
@@ -59,14 +59,20 @@ impl ServerProcess {
         let directory = spec.directory.join("shared");
         let start =
             ShadowDatabase::start_with_library(&sandbox, image, &directory, Some(&library.spec));
-        let database = start.await.map_err(convert_startup_error)?;
+        let mut database = start.await.map_err(convert_startup_error)?;
         library.extension.unlink_memory()?;
         let monitor = database.get_monitor();
         let result = async {
             add_default_partitions(spec, &database).await?;
             prepare_server(&database, &library).await
         };
-        let result = result.await;
+        let mut result = result.await;
+        if let Err(StateError::Unsupported(cause)) = &mut result {
+            *cause += &match tokio::time::timeout(EXIT_TIMEOUT, database.wait_for_exit()).await {
+                Ok(exit) => format!("; {exit}"),
+                Err(_) => format!("; postgres logged:\n{}", monitor.get_last_log_lines()),
+            };
+        }
         // A full disk says nothing about the library.
         monitor.wait_for_log().await;
         if let Some(cause) = monitor.find_storage_failure() {
