@@ -81,6 +81,7 @@ An empty cell means that no test shows what is open.
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | REPEAT-1 | A session that is repeated for its memory or its Redis keys executes each request older than 15 s on rows that have production's write already, and keeps the repetition's too (`repeat` in `replay/src/engine/request/repetition.rs`). Its later requests read an insert twice, and a correct candidate can get a mismatch. | `failover/repeated_session_doubles_inserts.py` |
+| LOGEND-1 | A row with a serial key that a session inserts after the change log has ended has no known key in the next generation (`is_keyed` in `replay/src/engine/differences.rs`). The candidate's own values in it are lost, as are its later ones, and the rest of the session is `state`. In the promise check, a response with such a key was `state` too, which no script reproduces. | `failover/ended_change_log_loses_patch.py` |
 | B3 | Timestamps of two hosts are ordered only within their clock errors, which grow under overload. | `requests_of_two_hosts_are_ordered_despite_asymmetric_delays` |
 | B4, in part | A session with a rotated cookie has a gap after a sole gateway's restart, after more than 8 rotations behind several gateways, and if its login was not copied (`sample_ratio` below 1 samples each cookie separately). The UI's session page and `capture export --session` show one cookie's requests. |  |
 
