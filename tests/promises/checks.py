@@ -23,6 +23,8 @@ LOSS_REASONS = {
     "stale_state",
     "uncertain_order",
 }
+# The share of correct verdicts among the intact requests, and among those that name no loss.
+MIN_CORRECT_RATIO, MIN_CORRECT_RATIO_WITHOUT_LOSSES = 0.8, 0.99
 
 
 def list_protected_requests(evidence: Evidence) -> list[Json]:
@@ -245,6 +247,29 @@ def check_reproduction(evidence: Evidence) -> Iterator[str]:
             if verdict["verdict"] == "inconclusive" and verdict["reason"] not in LOSS_REASONS:
                 request_id = verdict["headers"]["x-request-id"]
                 yield f"{run}: {request_id} is {verdict['reason']}: {verdict['differences']}"
+
+
+def list_intact_requests(evidence: Evidence) -> Iterator[Json]:
+    """Yields each session's requests until the first one that failed or that the log lacks."""
+    for pairs in evidence.group_captures_by_session().values():
+        for step, (request, _) in enumerate(pairs, start=1):
+            if (request["step"], request["status"]) != (step, 200):
+                break
+            yield request
+
+
+def check_correct_ratios(evidence: Evidence) -> Iterator[str]:
+    """A fault may delay the verdict of an intact request, but must not make it inconclusive."""
+    for run in evidence.verdicts:
+        grades = grade_verdicts(evidence, run)
+        counts = Counter(grades.get(request["id"]) for request in list_intact_requests(evidence))
+        loss_count = sum(counts[reason] for reason in LOSS_REASONS)
+        for request_count, min_ratio in [
+            (counts.total(), MIN_CORRECT_RATIO),
+            (counts.total() - loss_count, MIN_CORRECT_RATIO_WITHOUT_LOSSES),
+        ]:
+            if counts["correct"] < min_ratio * max(request_count, 1):
+                yield f"{run}: below {min_ratio} of {request_count} requests are correct: {counts}"
 
 
 def check_recovery(evidence: Evidence) -> Iterator[str]:

@@ -78,6 +78,12 @@ def change_copied_count(evidence: Evidence, change: int) -> None:
         producer["ledger"]["copied"] += change
 
 
+def make_inconclusive(evidence: Evidence, reason: str, interval: int) -> None:
+    """Changes one of every `interval` verdicts of the live run."""
+    for verdict in evidence.verdicts["live"][::interval]:
+        verdict.update(verdict="inconclusive", reason=reason)
+
+
 CORRUPTIONS: dict[Check, list[Corruption]] = {
     checks.check_users_succeed: [
         lambda e: get_first_request(e).update(status=502),
@@ -137,6 +143,13 @@ CORRUPTIONS: dict[Check, list[Corruption]] = {
     checks.check_reproduction: [
         lambda e: e.verdicts["repeated"][0].update(verdict="inconclusive", reason="budget")
     ],
-    checks.check_recovery: [lambda e: e.verdicts["live"].clear()],
+    checks.check_correct_ratios: [
+        lambda e: make_inconclusive(e, "state", interval=20),
+        lambda e: make_inconclusive(e, "session_gap", interval=3),
+    ],
+    checks.check_recovery: [
+        lambda e: e.verdicts["live"].clear(),
+        lambda e: make_inconclusive(e, "session_gap", interval=1),
+    ],
     checks.check_nodes_and_commands: [lambda e: e.list_commands("live_gate")[0].update(status=0)],
 }

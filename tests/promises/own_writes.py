@@ -7,13 +7,19 @@ from dataclasses import dataclass
 from promises.evidence import WRITE_TARGET_SUFFIXES, Evidence
 from promises.plan import IDLE_TIMEOUT_SECONDS
 from promises.records import Json
-from promises.shop.service import HISTORY_LENGTH, PRODUCTION_ROWS_PREFIX, format_step
+from promises.shop.service import (
+    HISTORY_LENGTH,
+    PRODUCTION_ROWS_PREFIX,
+    SANDBOX_ROWS_PREFIX,
+    format_step,
+)
 
 
 @dataclass(frozen=True)
 class Probe:
     request: Json
-    has_only_production_rows: bool
+    # The first word of the candidate's response, which discloses the origin of its rows.
+    prefix: str
     actual_steps: list[str]
     # The session's earlier saved requests.
     saved_requests: list[Json]
@@ -33,6 +39,21 @@ class Probe:
             for write in writes[-HISTORY_LENGTH:]
         ]
 
+    def has_read_continuation(self, production_writes: list[Json]) -> bool:
+        """Whether it read `production_writes` before some step, and the saved writes from there on.
+
+        A session has such rows after the change log has ended.
+        """
+        saved_writes = self.list_saved_writes()
+        return any(
+            self.actual_steps
+            == self.format_steps(
+                [write for write in production_writes if write["step"] < step]
+                + [write for write in saved_writes if write["step"] >= step]
+            )
+            for step in range(self.request["step"] + 1)
+        )
+
 
 def list_probes(evidence: Evidence) -> Iterator[Probe]:
     candidate_reads = {
@@ -50,7 +71,7 @@ def list_probes(evidence: Evidence) -> Iterator[Probe]:
             if request["id"] in candidate_reads:
                 prefix, *steps = candidate_reads[request["id"]]
                 saved_requests = [pair[0] for pair in pairs[:index]]
-                yield Probe(request, prefix == PRODUCTION_ROWS_PREFIX, steps, saved_requests)
+                yield Probe(request, prefix, steps, saved_requests)
 
 
 def count_followed_verdicts(evidence: Evidence) -> int:
@@ -74,18 +95,20 @@ def check_own_writes(evidence: Evidence) -> Iterator[str]:
         if verdict["verdict"] != "inconclusive"
     }
     probes, row_probe_count = list(list_probes(evidence)), 0
+    is_following = evidence.plan.snapshot_method == "follow"
     if not probes:
         yield "no verdict shows what the candidate read"
     for probe in probes:
         request, writes = probe.request, probe.list_saved_writes()
-        if probe.has_only_production_rows and evidence.plan.snapshot_method == "follow":
+        rows = production_writes.get(request["session"], [])
+        may_have_production_rows = is_following and probe.prefix != SANDBOX_ROWS_PREFIX
+        if is_following and probe.prefix == PRODUCTION_ROWS_PREFIX:
             row_probe_count += 1
-            rows = production_writes.get(request["session"], [])
             for write in writes:
                 if write not in rows and write["id"] in conclusive_ids:
                     yield f"{request['id']} lacks the row of {write['id']}, which has a verdict"
             writes = [row for row in rows if row["step"] < request["step"]]
-        elif not writes:
+        elif not writes or (may_have_production_rows and probe.has_read_continuation(rows)):
             continue
         if probe.actual_steps != (expected_steps := probe.format_steps(writes)):
             yield f"{request['id']} read {probe.actual_steps}, expected {expected_steps}"

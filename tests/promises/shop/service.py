@@ -30,7 +30,7 @@ DATABASE_FAILURE = {"error": "database failed"}
 TAX_CENTS_PER_UNIT = 13
 # A sandbox's sequences start here, so a row with a lower ID is production's.
 MIN_SANDBOX_ID = 1_000_000_000
-PRODUCTION_ROWS_PREFIX = "probed_production"
+PRODUCTION_ROWS_PREFIX, SANDBOX_ROWS_PREFIX = "probed_production", "probed"
 
 Json = dict[str, Any]
 IS_CANDIDATE = os.environ.get("SHOP_VERSION") == "candidate"
@@ -124,9 +124,9 @@ class ShopHandler(BaseHTTPRequestHandler):
             ).fetchall()
         # A probe's prefix makes the verdict show which rows the candidate has read.
         is_probe = IS_CANDIDATE and self.path.endswith("probe=yes")
-        prefix = "probed" if is_probe else "plain"
-        if is_probe and rows and all(row[0] < MIN_SANDBOX_ID for row in rows):
-            prefix = PRODUCTION_ROWS_PREFIX
+        prefix = SANDBOX_ROWS_PREFIX if is_probe else "plain"
+        if is_probe and rows and rows[0][0] < MIN_SANDBOX_ID:
+            prefix = PRODUCTION_ROWS_PREFIX if rows[-1][0] < MIN_SANDBOX_ID else "probed_mixed"
         steps = [format_step(row[1], is_probe and row[2]) for row in rows[-HISTORY_LENGTH:]]
         return {"writes": " ".join([prefix, *steps])}
 
