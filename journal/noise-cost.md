@@ -17,6 +17,20 @@ learned the same noise and confirmed the same mismatches.
 The CI run left no log, so the first two causes are inferred. A local run had the poller's differences in several rounds of checkouts and pickups, and no later run had any.
 The first guess for the PIN was its largest measured distance, but that grows with each round.
 
+### Error rates, measured by simulation
+
+One of three later runs had 16 false mismatches in the order of a set, which follows each process's hash seed. A run takes ten minutes, so the test's random fields were
+then given to the simulated worker of `crates/diff/tests/comparison`, with 1,500 or 3,000 seeds each. The table has the seeds with any false mismatch.
+
+| Field | Before | After | Cause, and fix |
+|---|---|---|---|
+| A set of 8 in each process's order | 22 of 3,000 | 0 | The 14 rounds that find an inversion use the same processes, and only 5 new ones confirmed it. It now needs 12, as other noisy fields do. |
+| One of 3 banners, after a real regression in request 1, 2 or 5 | 28, 18 and 8 of 1,500 | 4, 4 and 0 | A known regression needed 2 rounds, in which a choice that the control has rarely shown is likely. A random field now needs 8. |
+| The same without a regression | 2 of 3,000 | Not changed | The control had one value in every pair of rounds with equal inputs, so the choice was not learned as random. That also causes the rest of the row above. |
+| A PIN, a reference, a ULID, a 52-bit number, two tokens and a choice of provider | 0 | | The provider left up to 4 requests inconclusive in about 1% of the seeds. |
+
+The first guess was that the confirming processes were not distinct. A real run with 300 such sets had no mismatch, and the trace of the failure fits five distinct pairs.
+
 ## Executions by purpose
 
 These are from the live run of the short accuracy test, counted by each execution's caller in a temporary trace. The machine had a load average of 80 to 150, so times are omitted.
@@ -57,8 +71,8 @@ A difference of the candidate is confirmed before it counts, because a correct s
 
 | Difference | It must appear in |
 |---|---|
-| The first in a field of a route, in each worker | 8 rounds, 5 of them in different processes of each side. If the field is noisy, 12 processes. |
-| A later one in that field | The first round, if it is in a response or a call where the control never varies, and otherwise 2 rounds |
+| The first in a field of a route, in each worker | 8 rounds, 5 of them in different processes of each side. If the field is noisy or an unordered array, 12 processes. |
+| A later one in that field | The first round, if it is in a response or a call where the control never varies, 8 rounds if the field is random, and otherwise 2 |
 | One where the control's own path varies, as with a random choice of provider | 20 rounds in which only the control takes production's path, or the rounds in which both take it |
 | One where the control has varied, but not on new processes | 20 rounds the first time, and then 8 |
 | A timeout | 2 rounds |

@@ -173,17 +173,29 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
                 && profile.get_variation(route, &found.field).is_none()
         });
         let is_path_random = regressions.iter().all(|found| is_unstable(found));
+        // A value outside the control's few samples is no rare event.
+        let is_drawn = regressions.iter().all(|found| {
+            !found.terms.is_empty()
+                && profile.get_variation(route, &found.field) == Some(Variation::Random)
+        });
         let min_round_count = match is_path_random {
             true => UNSTABLE_MISMATCH_ROUND_COUNT,
             false if is_unmeasured && !is_timeout && is_known => FIRST_MISMATCH_ROUND_COUNT,
             false if is_unmeasured && !is_timeout => UNSTABLE_MISMATCH_ROUND_COUNT,
+            false if is_drawn && !is_timeout => FIRST_MISMATCH_ROUND_COUNT,
             false if is_known && is_shown => MIN_MISMATCH_ROUND_COUNT - 1,
             false if is_known || is_timeout => MIN_MISMATCH_ROUND_COUNT,
             false => FIRST_MISMATCH_ROUND_COUNT,
         };
-        let is_sampled = |found: &&Deviation| {
-            !found.terms.is_empty()
-                && profile.get_variation(route, &found.field) > Some(Variation::Digest)
+        let is_sampled = |found: &&Deviation| match found.kind {
+            // Each process may have its own order, and any two of its elements can be the ones that differ.
+            DifferenceKind::Reordered => {
+                profile.is_unordered(route, found.field.strip_suffix("[]").unwrap_or(&found.field))
+            }
+            _ => {
+                !found.terms.is_empty()
+                    && profile.get_variation(route, &found.field) > Some(Variation::Digest)
+            }
         };
         let min_process_count = match regressions.iter().any(is_sampled) {
             true => NOISY_MISMATCH_PROCESS_COUNT,

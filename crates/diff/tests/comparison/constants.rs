@@ -364,3 +364,40 @@ fn a_well_measured_random_value_needs_one_round_and_hides_no_constant() {
         assert_eq!(description, "mismatch; body.text changed", "builder {builder_index}");
     }
 }
+
+#[test]
+fn a_set_in_the_hash_order_of_each_process_matches() {
+    for seed in 0..100 {
+        let mut session = Session { seed, ..Session::new() };
+        for index in 0..3 {
+            let description = session.describe_service("POST /a", |execution| {
+                let names =
+                    ["celery", "egg", "gluten", "milk", "mustard", "peanut", "sesame", "soy"];
+                let mut items = Vec::from_iter((0..).zip(names));
+                items.sort_by_key(|item| execution.process.fork(item.0).0);
+                let names = Vec::from_iter(items.iter().map(|item| item.1));
+                respond_with_field("allergens", format!("{names:?}"))
+            });
+            assert_eq!(description, "match", "seed {seed}, request {index}");
+        }
+    }
+}
+
+#[test]
+fn a_regression_in_a_random_choice_does_not_blame_other_requests() {
+    for seed in 0..100 {
+        let mut session = Session { seed, ..Session::new() };
+        for index in 0..7 {
+            session.state = Default::default();
+            let is_wrong = index % 5 == 0;
+            let description = session.describe_service("POST /a", |execution| {
+                let banners = ["free_delivery", "new_menus", "refer_a_friend"];
+                let banner = banners[execution.random.draw_below(banners.len())];
+                let candidate_banner = if is_wrong { "undefined" } else { banner };
+                respond_with_text("banner", execution.select(banner, candidate_banner))
+            });
+            let expected = if is_wrong { "mismatch; body.banner changed" } else { "match" };
+            assert_eq!(description, expected, "seed {seed}, request {index}");
+        }
+    }
+}
