@@ -9,18 +9,9 @@ import urllib.request
 from pathlib import Path
 
 from deployment import HarnessError, wait_until
+from store_cluster import INTERNAL_PORTS
 
 BUCKET = "captures"
-PORT_OPTIONS = [
-    "s3.port",
-    "s3.port.grpc",
-    "master.port",
-    "master.port.grpc",
-    "volume.port",
-    "volume.port.grpc",
-    "filer.port",
-    "filer.port.grpc",
-]
 
 
 def call_object_store(deployment, method, target, body=None):
@@ -52,11 +43,6 @@ def start_object_store(deployment):
         {"name": "anonymous", "actions": ["Admin"]},
     ]
     (deployment.directory / "s3.json").write_text(json.dumps({"identities": identities}))
-    for role in ("s3", "master", "volume", "filer"):
-        socket_path = Path(
-            f"/tmp/seaweedfs-{role}-grpc-{deployment.get_port(f'{role}.port.grpc')}.sock"
-        )
-        deployment.callback(socket_path.unlink, missing_ok=True)
     process = deployment.start_process(
         [
             program,
@@ -73,7 +59,8 @@ def start_object_store(deployment):
             "-master.volumeSizeLimitMB=64",
             "-volume.max=100",
             "-volume.minFreeSpace=0",
-            *(f"-{option}={deployment.get_port(option)}" for option in PORT_OPTIONS),
+            f"-s3.port={deployment.get_port('s3.port')}",
+            *(f"-{option}={port}" for option, port in INTERNAL_PORTS.items()),
         ],
         stdout=subprocess.DEVNULL,
         stderr=subprocess.DEVNULL,
