@@ -20,6 +20,7 @@ MAX_FINISH_SECONDS = 22
 MIN_CORRECT_RATIO = 0.999
 MIN_RECALL = 0.99
 MIN_WHOLE_SESSION_RATIO = 0.9
+MAX_RATE_DEVIATION = 0.15
 MAX_LEADER_RECOVERY_SECONDS = 2
 MAX_WORKER_RECOVERY_SECONDS = 15
 SESSION_DROP_REASONS = {"session_shed", "shadow_lag"}
@@ -90,12 +91,15 @@ def check_checkout_run(results: Results, phase: Phase, figures: dict[str, Any]) 
     """Checks the verdicts that a run of the checkout has."""
     topology, score = results.topology, figures["score"]
     path = ["runs", figures["run"], "compared"]
-    rate = results.compute_rate(phase.name, *path, timeline="checkout_timeline")
+    rate, final_rate = (
+        results.compute_rate(phase.name, *path, timeline="checkout_timeline", start_ratio=ratio)
+        for ratio in [0.6, 0.8]
+    )
     roles = {
         "log": topology.checkout_logs,
         "worker": topology.checkout_workers[: phase.worker_count],
     }
-    figures = figures | {"compared_per_second": rate}
+    figures = figures | {"compared_per_second": rate, "final_compared_per_second": final_rate}
     figures["per_100000_requests_per_second"] = results.compute_costs(phase.name, rate, roles)
     return figures, {
         "the verdicts are correct": score["correct_ratio"] >= MIN_CORRECT_RATIO
@@ -126,7 +130,10 @@ def check_checkout_replay(results: Results, phase: Phase) -> Outcome:
     speedup = figures["compared_per_second"] / smallest_figures["compared_per_second"]
     size_ratio = (phase.worker_count or 0) / (smallest.worker_count or 0)
     figures["share_of_linear"] = round(speedup / size_ratio, 2)
+    # Commits that the run's first confirmations have held back arrive at once, and distort a slope.
+    rate_ratio = figures["final_compared_per_second"] / figures["compared_per_second"]
     return figures, checks | {
+        "the rate was steady": abs(rate_ratio - 1) <= MAX_RATE_DEVIATION,
         "nothing is dropped": not figures["ledger"]["dropped"],
         "the backlog outlasted the measurement": figures["ledger"]["pending"] > 0,
     }

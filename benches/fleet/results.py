@@ -46,12 +46,14 @@ class Results:
             ]
         )
 
-    def compute_rate(self, phase_name: str, *path: str, timeline: str = "timeline") -> int:
-        """Returns the slope of a counter of the ledger, between 40% and 100% of the phase."""
+    def compute_rate(
+        self, phase_name: str, *path: str, timeline: str = "timeline", start_ratio: float = 0.4
+    ) -> int:
+        """Returns the slope of a counter of the ledger, from `start_ratio` of the phase on."""
         phase = self.phases[phase_name]
         points = []
         for sample in self.observer[timeline]:
-            if phase.start_time + phase.seconds * 0.4 <= sample["time"] <= phase.end_time:
+            if phase.start_time + phase.seconds * start_ratio <= sample["time"] <= phase.end_time:
                 value = sample
                 for key in path:
                     value = value[key]
