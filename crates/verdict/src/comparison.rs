@@ -53,8 +53,6 @@ pub struct Comparison {
     pub evidence: Option<Arc<Evidence>>,
     /// The execution that decided the verdict.
     pub stage: Stage,
-    /// The sides that differed from production under concurrency, and did not when executed alone.
-    pub unreproduced_sides: Vec<Side>,
     /// Whether a match rests on an `ignore` or `use_control` rule. Other verdicts disregard it.
     pub relies_on_rule: bool,
     /// What the request cost on each side.
@@ -74,7 +72,6 @@ impl From<Verdict> for Comparison {
             schema_changes: Vec::new(),
             evidence: None,
             stage: Stage::Concurrent,
-            unreproduced_sides: Vec::new(),
             relies_on_rule: false,
             cost: None,
         }

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::bounded_map::{get_entry, merge_counts};
 use crate::{
-    Channel, Comparison, Disposition, InconclusiveReason, LatencyHistogram, Measurement, Side,
-    Stage, VerdictCounts, VerdictKind,
+    Channel, Comparison, Disposition, InconclusiveReason, LatencyHistogram, Measurement, Stage,
+    VerdictCounts, VerdictKind,
 };
 
 const MAX_FIELD_COUNT: usize = 64;
@@ -28,7 +28,7 @@ pub struct RouteSummary {
     pub inconclusive_reasons: BTreeMap<InconclusiveReason, u64>,
     /// Verdicts by the execution that decided them. Version 1 did not record it.
     pub stages: BTreeMap<Stage, u64>,
-    /// The differences that appeared only under concurrency.
+    /// The differences that appeared only under concurrency. Only the stored runs of earlier releases have any.
     pub unreproduced: UnreproducedCounts,
     /// Whether the run has too many routes to keep the fields below for this one.
     pub omits_details: bool,
@@ -55,7 +55,7 @@ pub struct SideSummary {
     pub error_count: u64,
 }
 
-/// Counts of requests by their [`Comparison::unreproduced_sides`].
+/// Counts of requests by the sides that differed from production only under concurrency.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnreproducedCounts {
     /// Only the candidate differed.
@@ -97,7 +97,6 @@ impl RouteSummary {
             VerdictKind::Mismatch => {}
         }
         *self.stages.entry(comparison.stage).or_default() += 1;
-        self.unreproduced.add(&comparison.unreproduced_sides);
         if !self.omits_details {
             self.add_details(comparison);
         }
@@ -167,15 +166,6 @@ impl SideSummary {
 }
 
 impl UnreproducedCounts {
-    fn add(&mut self, sides: &[Side]) {
-        match (sides.contains(&Side::Candidate), sides.contains(&Side::Control)) {
-            (true, true) => self.both += 1,
-            (true, false) => self.candidate += 1,
-            (false, true) => self.control += 1,
-            (false, false) => {}
-        }
-    }
-
     fn merge(&mut self, other: &Self) {
         self.candidate += other.candidate;
         self.control += other.control;

@@ -106,25 +106,27 @@ fn shards_that_see_many_routes_in_different_orders_count_each_exactly() {
 }
 
 #[test]
-fn a_route_counts_stages_rules_unreproduced_sides_and_inconclusive_fields() {
+fn a_route_counts_stages_rules_unreproduced_differences_and_inconclusive_fields() {
     let build = |field| build_comparison(1, "GET /a", field);
     let mut masked = build(Some("body.eta"));
     masked.verdict.kind = VerdictKind::Inconclusive(InconclusiveReason::Masking);
     let comparisons = [
         Comparison { relies_on_rule: true, ..build(None) },
         Comparison { relies_on_rule: true, stage: Stage::Session, ..build(Some("status")) },
-        Comparison { unreproduced_sides: vec![Side::Candidate], ..build(None) },
-        Comparison { unreproduced_sides: Side::ALL.into(), ..build(None) },
+        build(None),
+        build(None),
         Comparison { stage: Stage::PointInTime, ..masked },
     ];
     let (mut part, mut summary) = (RunSummary::default(), RunSummary::default());
     comparisons.iter().for_each(|comparison| part.add(comparison));
+    let stored_counts = UnreproducedCounts { candidate: 1, control: 0, both: 1 };
+    part.routes.get_mut("GET /a").unwrap().unreproduced = stored_counts;
     summary.merge(&part);
     assert_eq!(summary, part);
     let route = &summary.routes["GET /a"];
     assert_eq!(route.rule_dependent_count, 1);
     assert_eq!(Vec::from_iter(route.stages.values().copied()), [3, 1, 1]);
-    assert_eq!(route.unreproduced, UnreproducedCounts { candidate: 1, control: 0, both: 1 });
+    assert_eq!(route.unreproduced, stored_counts);
     let fields = &route.inconclusive_fields[&InconclusiveReason::Masking];
     assert_eq!(fields[&Channel::Response], [("body.eta".into(), 1)].into());
 }

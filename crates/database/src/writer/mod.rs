@@ -226,13 +226,6 @@ impl RowWriter {
         self.execute_serially(HIDDEN, &writes).await
     }
 
-    /// Writes `rows` in order, without any trigger. An update sets only the columns whose old and
-    /// new values differ. A row's `table` may have only some of the columns, including a key.
-    pub async fn write_rows(&mut self, rows: &[RowChange]) -> Result<(), StatementError> {
-        let writes = self.convert_rows(rows.iter().map(|row| (row, &[][..])).collect(), 0).await?;
-        self.execute_serially(HIDDEN, &writes).await
-    }
-
     /// Each of `rows` is a change and its unchanged columns. The first `reversed_count` are reversed.
     async fn convert_rows<'a>(
         &mut self,

@@ -3,6 +3,7 @@
 use shadowtee_capture::{CaptureId, ProducerId, SessionId};
 use shadowtee_cluster::Acceptance;
 use shadowtee_config::Config;
+use shadowtee_verdict::UnreproducedCounts;
 
 use super::*;
 
@@ -221,7 +222,6 @@ fn an_acceptance_covers_one_kind_at_one_location_and_nothing_inside() {
 
 #[test]
 fn significantly_more_unreproduced_differences_of_the_candidate_fail_the_gate() {
-    let sides: [&[Side]; 3] = [&[Side::Candidate], &[Side::Control], Side::ALL];
     for (counts, is_regression) in [
         ([24, 0, 500], true),
         ([23, 0, 0], false),
@@ -230,12 +230,11 @@ fn significantly_more_unreproduced_differences_of_the_candidate_fail_the_gate() 
         ([0, 500, 0], false),
     ] {
         let mut results = build_results(10);
-        for (sides, count) in sides.iter().zip(counts) {
-            let unreproduced_sides = sides.to_vec();
-            let comparison =
-                Comparison { unreproduced_sides, ..build_comparison(0, CHECKOUT, vec![]) };
-            (0..count).for_each(|_| results.summary.add(&comparison));
-        }
+        let comparison = build_comparison(0, CHECKOUT, vec![]);
+        (0..counts.iter().sum::<u64>()).for_each(|_| results.summary.add(&comparison));
+        let [candidate, control, both] = counts;
+        results.summary.routes.get_mut(CHECKOUT).unwrap().unreproduced =
+            UnreproducedCounts { candidate, control, both };
         let failed_checks = list_failed_checks(&results, "gate.optional_routes = ['*']");
         assert_eq!(failed_checks, Vec::from_iter(is_regression.then_some(CHECKOUT)), "{counts:?}");
         let text = render_text(&build_report(&results, ""));

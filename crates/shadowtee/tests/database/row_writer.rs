@@ -1,9 +1,10 @@
 //! A writer undoes and repeats a service's rows exactly, and the change stream omits it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use shadowtee_capture::{RowChange, TableSchema};
-use shadowtee_database::{ChangeStream, Programs, StatementError};
+use shadowtee_capture::{RowChange, TableSchema, Timestamp};
+use shadowtee_database::{ChangeStream, LoggedChange, LoggedTransaction, Programs, StatementError};
 
 use crate::fixture::*;
 
@@ -48,6 +49,13 @@ pub async fn read_rows(stream: &mut ChangeStream) -> Vec<RowChange> {
     transactions.into_iter().flat_map(|transaction| transaction.changes).collect()
 }
 
+fn create_transactions(rows: &[RowChange]) -> [LoggedTransaction; 1] {
+    let changes =
+        rows.iter().cloned().map(|row| LoggedChange { row, unchanged_columns: Vec::new() });
+    let (timestamp, time_error) = (Timestamp::default(), Duration::ZERO);
+    [LoggedTransaction { timestamp, time_error, changes: changes.collect() }]
+}
+
 async fn check_undo(programs: &Programs) {
     let fixture = Fixture::create_with_programs(programs, SCHEMA, KEEP_ALL_POLICY).await;
     let shadow = fixture.start_shadow().await;
@@ -67,7 +75,7 @@ async fn check_undo(programs: &Programs) {
     for _ in 0..2 {
         writer.undo_rows(&rows).await.unwrap();
         assert_eq!(dump_tables(&shadow).await, original);
-        writer.write_rows(&rows).await.unwrap();
+        writer.apply_logged(&create_transactions(&rows)).await.unwrap();
         assert_eq!(dump_tables(&shadow).await, changed);
     }
     assert_eq!(read_rows(&mut stream).await, []);
@@ -116,7 +124,7 @@ async fn a_failed_call_has_no_effect_and_leaves_the_writer_usable() {
 
     // Only the price is set, although the old note is not the stored one.
     shadow.query("UPDATE items SET note = 'newer'").await;
-    writer.write_rows(&updates[..1]).await.unwrap();
+    writer.apply_logged(&create_transactions(&updates[..1])).await.unwrap();
     let RowChange { table, operation, old_values, new_values } = &updates[1];
     let subset = RowChange {
         table: Arc::new(TableSchema { columns: table.columns[..2].into(), ..(**table).clone() }),
@@ -124,7 +132,7 @@ async fn a_failed_call_has_no_effect_and_leaves_the_writer_usable() {
         old_values: old_values[..2].into(),
         new_values: new_values[..2].into(),
     };
-    writer.write_rows(&[subset]).await.unwrap();
+    writer.apply_logged(&create_transactions(&[subset])).await.unwrap();
     assert_eq!(shadow.query("TABLE items ORDER BY id").await, "1|11|newer\n2|21|newer");
 }
 
