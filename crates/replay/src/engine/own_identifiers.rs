@@ -33,6 +33,12 @@ struct DerivedColumn<'a> {
     values: [&'a ColumnValue; 2],
 }
 
+impl DerivedColumn<'_> {
+    fn is_key(&self) -> bool {
+        self.row.table.columns[self.index].is_key
+    }
+}
+
 /// Whether the control's response has only production's values, which spares most requests a comparison.
 fn has_equal_response(round: &Round) -> bool {
     let production = round.production.capture.exchange.outcome.response();
@@ -124,6 +130,22 @@ fn pair_random_columns<'a>(
     columns
 }
 
+/// Other rows may refer to a key. So while any other of `columns` can be the derived value, a key is replaced only
+/// if its row has no such column, and no other table among `logged_rows` has its value.
+fn remove_unreplaceable_keys(columns: &mut Vec<DerivedColumn>, logged_rows: &[&RowChange]) {
+    let other_rows = Vec::from_iter(columns.iter().filter(|it| !it.is_key()).map(|it| it.row));
+    let is_referenced = |column: &DerivedColumn| {
+        let mut rows = logged_rows.iter().filter(|row| row.table != column.row.table);
+        rows.any(|row| row.new_values.contains(&column.row.new_values[column.index]))
+    };
+    columns.retain(|column| {
+        !column.is_key()
+            || other_rows.is_empty()
+            || !is_referenced(column)
+                && !other_rows.iter().any(|&row| std::ptr::eq(row, column.row))
+    });
+}
+
 fn find_derived_values(
     round: &Round,
     logged_rows: &[&RowChange],
@@ -136,23 +158,11 @@ fn find_derived_values(
         let value = row.new_values[*index].as_deref();
         value.is_some_and(|value| !texts.iter().any(|text| text.contains(value)))
     });
-    // Other rows may refer to a key, so it is replaced only if nothing else in its row can be the derived value.
-    let is_key = |column: &DerivedColumn| column.row.table.columns[column.index].is_key;
-    let other_rows = Vec::from_iter(columns.iter().filter(|it| !is_key(it)).map(|it| it.row));
-    let is_referenced = |column: &DerivedColumn| {
-        let mut rows = logged_rows.iter().filter(|row| row.table != column.row.table);
-        rows.any(|row| row.new_values.contains(&column.row.new_values[column.index]))
-    };
-    columns.retain(|column| {
-        !is_key(column)
-            || other_rows.is_empty()
-            || !is_referenced(column)
-                && !other_rows.iter().any(|&row| std::ptr::eq(row, column.row))
-    });
+    remove_unreplaceable_keys(&mut columns, logged_rows);
     let mut derived = DerivedValues::default();
     for column @ DerivedColumn { row, index, values } in &columns {
         let expected = &row.new_values[*index];
-        derived.keys.extend(expected.clone().zip(values[1].clone()).filter(|_| is_key(column)));
+        derived.keys.extend(expected.clone().zip(values[1].clone()).filter(|_| column.is_key()));
         for (operations, &value) in derived.operations.iter_mut().zip(values) {
             let assignment =
                 Assignment::Replace { expected: expected.clone(), value: value.clone() };
@@ -198,4 +208,48 @@ pub(super) fn learn_own_identifiers(
             DerivedValues { identifiers, ..find_derived_values(round, &rows, &counterparts.keys) },
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use shadowtee_capture::TableSchema;
+
+    use super::*;
+    use crate::engine::fixtures::{create_change, create_table};
+
+    /// Each of `rows` is a table's name and an inserted row whose first value is its key. The sides generate
+    /// their own version of each value that starts with `?`. Returns production's values that are replaced.
+    fn list_replaced_values(rows: &[(&str, &str)]) -> Vec<String> {
+        let versions = Vec::from_iter(rows.iter().map(|&(name, row)| {
+            ["", "candidate_", "control_"].map(|prefix| RowChange {
+                table: TableSchema { name: name.into(), ..(*create_table()).clone() }.into(),
+                ..create_change("", &row.replace('?', prefix))
+            })
+        }));
+        let columns = versions.iter().flat_map(|[logged, candidate, control]| {
+            list_random_columns(logged, [candidate, control])
+        });
+        let mut columns = Vec::from_iter(columns);
+        remove_unreplaceable_keys(&mut columns, &Vec::from_iter(versions.iter().map(|it| &it[0])));
+        columns.iter().filter_map(|it| it.row.new_values[it.index].clone()).collect()
+    }
+
+    #[test]
+    fn a_random_key_is_replaced_if_nothing_else_is_random() {
+        assert_eq!(list_replaced_values(&[("tokens", "?key 0 new")]), ["key"]);
+        let rows = [("tokens", "?key 0 new"), ("visits", "7 0 key")];
+        assert_eq!(list_replaced_values(&rows), ["key"]);
+    }
+
+    #[test]
+    fn a_random_key_stays_if_its_row_has_another_random_value() {
+        assert_eq!(list_replaced_values(&[("tokens", "?key 0 ?hash")]), ["hash"]);
+    }
+
+    #[test]
+    fn beside_a_random_value_of_another_row_only_an_unreferenced_key_is_replaced() {
+        let (token, user) = (("tokens", "?key 0 new"), ("users", "7 0 ?salt"));
+        assert_eq!(list_replaced_values(&[token, user]), ["key", "salt"]);
+        assert_eq!(list_replaced_values(&[token, user, ("visits", "8 0 key")]), ["salt"]);
+    }
 }
