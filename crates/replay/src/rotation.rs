@@ -102,9 +102,8 @@ impl Search<'_> {
             history.first_session =
                 previous.requests.first().map(|it| it.session).or(history.first_session);
             history.requests.splice(..0, previous.requests);
-            // Requests that the log no longer has do not make the later cookie's unreplayable.
-            history.last_gap_at =
-                history.last_gap_at.max(previous.last_gap_at).max(previous.missing_through);
+            history.last_gap_at = history.last_gap_at.max(previous.last_gap_at);
+            history.missing_through = history.missing_through.max(previous.missing_through);
         }
         if !is_complete {
             let oldest_request = history.requests.first().unwrap_or(self.next);

@@ -19,6 +19,8 @@ pub(crate) type GenerationLease = Rc<Option<GenerationId>>;
 #[derive(Default)]
 pub(crate) struct Session {
     pub generation: GenerationLease,
+    /// When its oldest known request was made.
+    pub started_at: Timestamp,
     /// The first causes of its differences.
     pub identifiers: Rc<RefCell<SessionState>>,
     /// What the engine keeps.
@@ -31,7 +33,7 @@ pub(crate) struct Session {
     pub drop_reason: Cell<Option<DropReason>>,
     /// Whether one of its requests was not saved or not replayed.
     pub has_gap: Cell<bool>,
-    /// Whether retention may have purged some of its requests in the run, until its history is restored.
+    /// Whether retention may have purged some of its requests in the run, until its next request has checked that.
     pub has_purged_requests: Cell<bool>,
     /// Whether two of its requests may have been replayed in the wrong order.
     has_uncertain_order: Cell<bool>,
@@ -48,7 +50,7 @@ impl Session {
         snapshot_timestamp: Timestamp,
     ) -> Self {
         let predates_snapshot = started_at < snapshot_timestamp;
-        Self { generation, snapshot_timestamp, predates_snapshot, ..Self::default() }
+        Self { generation, started_at, snapshot_timestamp, predates_snapshot, ..Self::default() }
     }
 
     /// Takes account of the next request, which took `latency` in production. Returns why the

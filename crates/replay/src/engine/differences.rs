@@ -51,8 +51,6 @@ pub(super) struct Attachment {
     /// The session's values after the request.
     pub sequence_offset: u64,
     pub is_incomplete: bool,
-    /// Whether no earlier request of the session has one.
-    pub is_first: bool,
 }
 
 impl Date {
@@ -177,6 +175,15 @@ async fn fetch_committed(
         }
         sleep(COMMIT_POLL_INTERVAL).await;
     }
+}
+
+/// Whether the verdict of `request` shows that its session had no difference until then.
+pub(super) async fn precedes_differences(
+    context: &RunContext,
+    request: RecordHeader,
+) -> Result<bool, ReplayError> {
+    let (verdict_count, attachments) = fetch_committed(context, &[request]).await?;
+    Ok(verdict_count > 0 && attachments.is_empty())
 }
 
 /// Returns the attachments of `requests`, which are the earlier ones of a session in this run, in order.

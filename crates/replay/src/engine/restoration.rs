@@ -2,9 +2,10 @@
 //! cookie or the run's start, or on an older generation.
 
 use shadowtee_capture::Timestamp;
+use shadowtee_verdict::Side;
 
 use super::Engine;
-use super::differences::fetch_attachments;
+use super::differences::{fetch_attachments, precedes_differences};
 use super::production::RETENTION;
 use crate::ReplayError;
 use crate::intake::RecordedRequest;
@@ -19,6 +20,29 @@ impl Engine {
 
     pub fn has_change_log(&self) -> bool {
         self.production.has_change_log()
+    }
+
+    /// Whether production's rows represent all writes of a session's purged requests, which preceded `history`.
+    pub async fn covers_purged_requests(
+        &self,
+        history: &[RecordedRequest],
+    ) -> Result<bool, ReplayError> {
+        let (context, production) = (&self.context, &self.production);
+        let (Some(last), Some(config)) = (history.last(), &context.run.spec.database) else {
+            return Ok(false);
+        };
+        let mut databases = config.named_databases.values().chain([config]);
+        let are_all_stores_logged = config.redis_stores.is_empty()
+            && databases.all(|database| database.snapshot.empty_tables.is_empty());
+        // After a migration refuses a change, a request needs all of its session's writes on the snapshot.
+        let has_migration = Side::ALL
+            .iter()
+            .any(|&side| !context.get_service(side).config.migration_command.is_empty());
+        Ok(are_all_stores_logged
+            && !has_migration
+            && self.has_change_log()
+            && production.read_history(|it| it.complete_through()) >= last.timestamp()
+            && precedes_differences(context, last.record.header).await?)
     }
 
     /// Takes account of `history`, the requests of `session` before `next`.
@@ -37,13 +61,7 @@ impl Engine {
         let (before_run, in_run) =
             followed.split_at(followed.partition_point(|it| it.timestamp() <= context.run.start));
         let headers = Vec::from_iter(in_run.iter().map(|request| request.record.header));
-        let mut attachments = fetch_attachments(context, &headers).await?;
-        // Production's rows have the writes of purged requests, but not the candidate's differences.
-        if session.has_purged_requests.take()
-            && let Some(oldest) = attachments.first_mut()
-        {
-            oldest.is_incomplete |= !oldest.is_first;
-        }
+        let attachments = fetch_attachments(context, &headers).await?;
         let feed = self.difference_feed.as_deref();
         let is_imported = |dated: &_| feed.is_some_and(|feed| feed.has_difference(dated));
         if let Some(feed) = feed

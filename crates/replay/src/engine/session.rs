@@ -322,17 +322,11 @@ impl SessionMemory {
     /// Returns what to commit with the verdict of the request that ended at `time`.
     pub(super) fn take_attachment(&mut self, time: Timestamp) -> Option<Attachment> {
         let own = &mut self.differences;
-        let is_first = !own.is_stored;
         own.is_stored |= own.is_incomplete || !own.unsaved.is_empty();
         let differences = own.unsaved.extract_if(.., |entry| entry.0 <= time);
         let differences = differences.map(|entry| entry.1).collect();
         let (sequence_offset, is_incomplete) = (self.sequence_offset, own.is_incomplete);
-        own.is_stored.then_some(Attachment {
-            differences,
-            sequence_offset,
-            is_incomplete,
-            is_first,
-        })
+        own.is_stored.then_some(Attachment { differences, sequence_offset, is_incomplete })
     }
 
     /// Takes account of a request that another attempt or engine has executed.

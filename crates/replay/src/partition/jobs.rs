@@ -112,12 +112,23 @@ impl Partition {
                 ((&self.context.run.spec.replay).into(), Timestamp(request.timestamp().0 - 1));
             let histories =
                 Box::pin(fetch_histories(&self.log, limits, &[&request], cursor)).await?;
-            history = histories.into_values().flat_map(|history| history.requests).collect();
+            let earlier = histories.into_values().next().unwrap_or_default();
+            let first_needed = session.started_at.max(self.context.run.start);
+            successor
+                .has_purged_requests
+                .set(session.has_purged_requests.get() || earlier.missing_through > first_needed);
+            history = earlier.requests;
             has_states = newer.wait_for_states(&subject).await?;
             (engine, session) = (newer, successor);
         }
         subject.following_engine = has_states.then(|| engine.clone());
         history.retain(|earlier| !subject.poison_requests.contains(&earlier.record.header.id));
+        if session.has_purged_requests.take()
+            && !Box::pin(engine.covers_purged_requests(&history)).await?
+        {
+            session.drop_reason.set(Some(DropReason::OverlayLost));
+            return Ok(Err(DropReason::OverlayLost));
+        }
         if !history.is_empty() {
             Box::pin(engine.restore_session(&history, &subject, &session)).await?;
         }
@@ -151,7 +162,9 @@ impl Partition {
         let available = plan.generations.iter().filter(|generation| self.is_available(generation));
         let newer = select_generation(available, start)
             .filter(|newer| current.timestamp < newer.timestamp && newer.timestamp <= start)?;
-        let successor = Rc::new(self.generations.create_session(Some(newer), start, false).0);
+        let mut successor = self.generations.create_session(Some(newer), start, false).0;
+        successor.started_at = session.started_at;
+        let successor = Rc::new(successor);
         successor.identifiers.swap(&session.identifiers);
         self.sessions.borrow_mut().replace(subject.request.session, session, successor.clone());
         Some(session.successor.get_or_init(|| successor).clone())
