@@ -117,6 +117,8 @@ pub(crate) struct RouteHistory {
     pub memory_checks: Backoff,
     /// Repeating a session because the execution that replaced the first one differs from production.
     pub session_checks: Backoff,
+    /// Repeating a match on shared rows that its request does not mention.
+    pub row_checks: Backoff,
 }
 
 #[derive(Debug, Default)]

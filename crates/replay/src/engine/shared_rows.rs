@@ -1,6 +1,6 @@
 //! The rows that a run's sessions have patched, for other sessions to read. It does no I/O.
 //!
-//! An execution cannot load them all. It gets those of small tables, and those whose keys it mentions.
+//! An execution cannot load them all. It gets those of small tables, and those whose keys or rare values it mentions.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -8,14 +8,15 @@ use std::time::Duration;
 
 use foldhash::quality::FixedState;
 use foldhash::{HashMap, HashSet};
-use shadowtee_capture::{RowChange, Timestamp};
-use shadowtee_diff::RowDifference;
+use shadowtee_capture::{ColumnSchema, RowChange, Timestamp};
+use shadowtee_diff::{Production, RowDifference};
 use shadowtee_verdict::Side;
 
 use super::differences::{generates_key, is_expressible};
 use super::patch::{
     Patch, Position, RowId, TableId, get_change, get_row_values, identify_row, identify_table,
 };
+use super::words::{list_request_texts, list_texts};
 
 /// A table with more rows loses the older half.
 const MAX_TABLE_ROW_COUNT: usize = 1 << 15;
@@ -24,12 +25,16 @@ const SMALL_TABLE_ROW_COUNT: usize = 16;
 /// The most rows of one table that an execution gets for their keys, and for each key.
 const MAX_RELATED_ROW_COUNT: usize = 256;
 const MAX_TERM_ROW_COUNT: usize = 32;
+/// A value in another column selects its rows only if at most this many have it.
+const MAX_VALUE_ROW_COUNT: usize = 8;
+/// How many words of such a value are indexed.
+const MAX_VALUE_TERM_COUNT: usize = 3;
 /// How many of a table's newest rows are loaded to explain a difference.
 const MAX_RECENT_ROW_COUNT: usize = 1024;
 const FOLD_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A hash of a word.
-pub(super) type Term = u64;
+type Term = u64;
 
 /// Which rows of a table an execution gets. Each includes the previous one.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,6 +51,8 @@ struct TableRows {
     ids: HashSet<RowId>,
     /// By the terms in their keys and foreign keys, oldest first.
     by_term: HashMap<Term, Vec<RowId>>,
+    /// By the terms in their other values. A list ends once it exceeds `MAX_VALUE_ROW_COUNT`.
+    by_value: HashMap<Term, Vec<RowId>>,
 }
 
 #[derive(Default)]
@@ -73,8 +80,13 @@ pub(super) fn split_words(text: &str) -> impl Iterator<Item = &str> {
         .filter(|word| !word.is_empty())
 }
 
-pub(super) fn list_terms(text: &str) -> impl Iterator<Item = Term> {
+fn list_terms(text: &str) -> impl Iterator<Item = Term> {
     split_words(text).map(|word| FixedState::default().hash_one(word))
+}
+
+/// Whether a request can look up a row by a word in `column`.
+fn is_lookup_column(column: &ColumnSchema) -> bool {
+    !["time", "date", "bool", "json"].iter().any(|prefix| column.type_name.starts_with(prefix))
 }
 
 impl TableRows {
@@ -84,9 +96,15 @@ impl TableRows {
         }
         self.order.push_back(id);
         let values = change.table.columns.iter().zip(get_row_values(change));
-        let keys = values.filter(|(column, _)| column.is_key || column.is_foreign_key);
-        for term in keys.filter_map(|(_, value)| value.as_deref()).flat_map(list_terms) {
-            self.by_term.entry(term).or_default().push(id);
+        for (column, value) in values.filter_map(|it| Some((it.0, it.1.as_deref()?))) {
+            if column.is_key || column.is_foreign_key {
+                list_terms(value).for_each(|term| self.by_term.entry(term).or_default().push(id));
+            } else if is_lookup_column(column) {
+                for term in list_terms(value).take(MAX_VALUE_TERM_COUNT) {
+                    let ids = self.by_value.entry(term).or_default();
+                    ids.extend((ids.len() <= MAX_VALUE_ROW_COUNT).then_some(id));
+                }
+            }
         }
     }
 
@@ -94,10 +112,12 @@ impl TableRows {
         self.order.retain(|&id| is_retained(id));
         if self.order.len() < self.ids.len() {
             self.ids.retain(|&id| is_retained(id));
-            self.by_term.retain(|_, ids| {
-                ids.retain(|&id| is_retained(id));
-                !ids.is_empty()
-            });
+            for index in [&mut self.by_term, &mut self.by_value] {
+                index.retain(|_, ids| {
+                    ids.retain(|&id| is_retained(id));
+                    !ids.is_empty()
+                });
+            }
         }
     }
 }
@@ -136,6 +156,11 @@ impl SharedRows {
 
     pub fn has_table(&self, table: TableId) -> bool {
         self.tables.contains_key(&table)
+    }
+
+    /// Whether `Selection::Related` can omit rows of `table`.
+    pub fn is_large_table(&self, table: TableId) -> bool {
+        self.tables.get(&table).is_some_and(|rows| rows.order.len() > SMALL_TABLE_ROW_COUNT)
     }
 
     /// Adds a result of `split_difference`. Returns false if it leaves equal rows equal.
@@ -179,11 +204,31 @@ impl SharedRows {
         self.conflicts.retain(|&id| self.patches[Side::Candidate as usize].has_row(id));
     }
 
-    /// Lists the rows of `tables` that a request with `terms` probably reads.
+    /// Lists the rows of `tables` that the request of `production` probably reads.
     pub fn select_rows(
         &self,
         tables: &[TableId],
-        terms: &[Term],
+        production: &Production,
+        selection: Selection,
+    ) -> Vec<RowId> {
+        if !tables.iter().any(|&table| self.has_table(table)) {
+            return Vec::new();
+        }
+        let terms = [list_texts(production), list_request_texts(production)].map(|texts| {
+            let mut terms = Vec::from_iter(texts.iter().flat_map(|text| list_terms(text)));
+            terms.sort_unstable();
+            terms.dedup();
+            terms
+        });
+        self.select_by_terms(tables, [&terms[0], &terms[1]], selection)
+    }
+
+    /// `terms` are those of all messages, and select by key. Only `request_terms` select by value, since the
+    /// numbers of a response equal those of many rows by chance.
+    fn select_by_terms(
+        &self,
+        tables: &[TableId],
+        [terms, request_terms]: [&[Term]; 2],
         selection: Selection,
     ) -> Vec<RowId> {
         let mut ids = Vec::new();
@@ -196,6 +241,8 @@ impl SharedRows {
             ids.extend(table.order.range(table.order.len() - recent_count..));
             // A term that few rows have is likelier to be a key than to equal one by chance.
             let mut related = Vec::from_iter(terms.iter().filter_map(|it| table.by_term.get(it)));
+            let by_value = request_terms.iter().filter_map(|it| table.by_value.get(it));
+            related.extend(by_value.filter(|ids| ids.len() <= MAX_VALUE_ROW_COUNT));
             related.sort_by_key(|ids| ids.len());
             let related =
                 related.iter().flat_map(|it| &it[it.len().saturating_sub(MAX_TERM_ROW_COUNT)..]);
@@ -222,18 +269,35 @@ mod tests {
         };
         let terms = Vec::from_iter(list_terms("/items/7?stock=x"));
         add_rows(&mut rows, 0..SMALL_TABLE_ROW_COUNT);
-        assert_eq!(rows.select_rows(&tables, &[], Selection::Related).len(), SMALL_TABLE_ROW_COUNT);
+        assert_eq!(
+            rows.select_by_terms(&tables, [&[]; 2], Selection::Related).len(),
+            SMALL_TABLE_ROW_COUNT
+        );
         add_rows(&mut rows, SMALL_TABLE_ROW_COUNT..100);
         assert_eq!(
-            rows.select_rows(&tables, &terms, Selection::Related),
+            rows.select_by_terms(&tables, [&terms; 2], Selection::Related),
             [identify_row(&create_insert(7))]
         );
-        assert_eq!(rows.select_rows(&tables, &[], Selection::Recent).len(), 100);
+        assert_eq!(rows.select_by_terms(&tables, [&[]; 2], Selection::Recent).len(), 100);
         assert!(!rows.is_incomplete);
         add_rows(&mut rows, 100..MAX_TABLE_ROW_COUNT + 1);
         assert!(
-            rows.is_incomplete && rows.select_rows(&tables, &terms, Selection::Related).is_empty()
+            rows.is_incomplete
+                && rows.select_by_terms(&tables, [&terms; 2], Selection::Related).is_empty()
         );
+    }
+
+    #[test]
+    fn a_rare_value_in_the_request_selects_its_rows() {
+        let (mut rows, tables) = (SharedRows::default(), [identify_table(&create_table())]);
+        let create_insert = |id: usize| create_change("", &format!("{id} 850 code{id}@shop.test"));
+        for difference in (0..100).map(create_insert).map(RowDifference::Extra) {
+            rows.add_difference(Side::Candidate, Position::default(), &difference);
+        }
+        let terms = Vec::from_iter(list_terms("/items?code=code27@shop.test&stock=850"));
+        let select_rows = |terms| rows.select_by_terms(&tables, terms, Selection::Related);
+        assert_eq!(select_rows([&terms, &terms]), [identify_row(&create_insert(27))]);
+        assert!(select_rows([&terms, &[]]).is_empty());
     }
 
     #[test]

@@ -124,9 +124,10 @@ impl RequestReplay<'_> {
         best: &Outcome,
     ) -> Result<Option<Execution>, ReplayError> {
         let (engine, start) = (self.engine, self.subject.get_start());
-        let Some(feed) = engine.difference_feed.as_deref().filter(|_| self.has_states) else {
+        let feed = engine.difference_feed.as_deref();
+        if !self.has_states || feed.is_none() && !engine.lacks_other_sessions() {
             return Ok(None);
-        };
+        }
         let comparator = &engine.context.comparator;
         let fields = match rounds.get_verdict(comparator) {
             // A missing row makes every round differ alike. A further execution must not clear another difference.
@@ -144,7 +145,10 @@ impl RequestReplay<'_> {
             return Ok(None);
         }
         let needs_check = |replay: &Self| replay.use_dependence(|it| it.may_depend(&fields));
-        while needs_check(self) && !feed.is_complete_before(start) && !feed.is_stalled() {
+        let is_complete = || feed.is_none_or(|feed| feed.is_complete_before(start));
+        while let Some(feed) =
+            feed.filter(|feed| needs_check(self) && !is_complete() && !feed.is_stalled())
+        {
             feed.wait_for_poll().await;
             if let Some(other) = self.try_selection(best, Selection::Related).await? {
                 return Ok(Some(other));
@@ -159,7 +163,7 @@ impl RequestReplay<'_> {
                     return Ok(Some(other));
                 }
             }
-            if feed.is_complete_before(start) {
+            if is_complete() {
                 self.record_check(rounds, best, &fields).await?;
             } else if !fields.is_empty() {
                 rounds.withhold_verdict(InconclusiveReason::NotReproduced);
@@ -167,9 +171,57 @@ impl RequestReplay<'_> {
             }
         }
         match fields.is_empty() {
-            true => Ok(None),
+            true => Box::pin(self.check_unmentioned_rows(best)).await,
             false => Box::pin(self.check_unknown_rows(rounds, best, &fields)).await,
         }
+    }
+
+    /// A sum or a range reads shared rows that no message mentions, and a fallback for `NULL` hides their absence.
+    /// Repeats a sample of the route's matches on the newest ones, and returns an execution with a regression.
+    async fn check_unmentioned_rows(
+        &mut self,
+        best: &Outcome,
+    ) -> Result<Option<Execution>, ReplayError> {
+        let (engine, view, tables) = (self.engine, &best.view, best.execution.list_read_tables());
+        if !tables.iter().any(|&table| engine.shared_rows.borrow().is_large_table(table))
+            || !self.use_dependence(|it| it.has_wrong_row)
+                && !self.use_route(|route| route.row_checks.try_acquire())
+        {
+            return Ok(None);
+        }
+        // It counts as useless until it ends, so that concurrent requests back off too.
+        self.use_route(|route| route.row_checks.record_attempt(false));
+        let Some(rows) = self.select_further_rows(best, Selection::Recent) else { return Ok(None) };
+        let original = std::mem::replace(&mut self.rows, rows);
+        let other = self.execute_again(view, 0, AllowedHistory::Any).await?;
+        let rows = std::mem::replace(&mut self.rows, original);
+        let (expected, (rating, other)) =
+            (self.rate_outcome(best), self.rate_execution(view, other));
+        if other.has_refused_patch
+            || rating.control.0 > expected.control.0
+            || rating.candidate_difference_count <= expected.candidate_difference_count
+        {
+            return Ok(None);
+        }
+        // The spare pair may have the difference on the loaded rows too.
+        let plain = self.execute_again(view, 0, AllowedHistory::Any).await?;
+        if engine.context.comparator.count_regressions(&plain.round)
+            >= rating.candidate_difference_count
+        {
+            return Ok(None);
+        }
+        self.use_route(|route| route.row_checks.record_attempt(true));
+        self.record_changed_fields([&best.execution, &other]);
+        self.rows = rows;
+        Ok(Some(other))
+    }
+
+    /// Returns the loaded rows and those of `selection`, unless that changes nothing for `best`.
+    fn select_further_rows(&self, best: &Outcome, selection: Selection) -> Option<LoadedRows> {
+        let mut rows =
+            LoadedRows::select(self.engine, self.subject, &self.session.borrow(), selection);
+        rows.keep_rows_of(&self.rows, &self.engine.shared_rows.borrow());
+        self.has_other_rows(&rows, &best.view, &best.execution.list_read_tables()).then_some(rows)
     }
 
     /// Loads the shared rows of `selection`. Returns the execution on them if it differs in other fields than `best`.
@@ -178,12 +230,7 @@ impl RequestReplay<'_> {
         best: &Outcome,
         selection: Selection,
     ) -> Result<Option<Execution>, ReplayError> {
-        let mut rows =
-            LoadedRows::select(self.engine, self.subject, &self.session.borrow(), selection);
-        rows.keep_rows_of(&self.rows, &self.engine.shared_rows.borrow());
-        if !self.has_other_rows(&rows, &best.view, &best.execution.list_read_tables()) {
-            return Ok(None);
-        }
+        let Some(rows) = self.select_further_rows(best, selection) else { return Ok(None) };
         let other =
             self.try_rows(&best.view, (self.rate_outcome(best), &best.execution), rows).await?;
         Ok(other.filter(|other| self.record_changed_fields([&best.execution, other])))

@@ -21,8 +21,8 @@ use crate::engine::patch::{
 };
 use crate::engine::pool::AllowedHistory;
 use crate::engine::search::View;
-use crate::engine::shared_rows::{Selection, SharedRows, list_terms};
-use crate::engine::words::{list_request_texts, list_texts};
+use crate::engine::shared_rows::{Selection, SharedRows};
+use crate::engine::words::list_request_texts;
 use crate::engine::{Engine, PendingGuard, SessionMemory};
 use crate::subject::Subject;
 
@@ -95,14 +95,7 @@ impl LoadedRows {
         engine.import_differences(subject.get_end());
         let (shared, read_tables) = (engine.shared_rows.borrow(), engine.read_tables.borrow());
         let tables = read_tables.get(&subject.route).map_or(&[][..], Vec::as_slice);
-        let mut ids = Vec::new();
-        if tables.iter().any(|&table| shared.has_table(table)) {
-            let texts = list_texts(&subject.production);
-            let mut terms = Vec::from_iter(texts.iter().flat_map(|text| list_terms(text)));
-            terms.sort_unstable();
-            terms.dedup();
-            ids = shared.select_rows(tables, &terms, selection);
-        }
+        let ids = shared.select_rows(tables, &subject.production, selection);
         let sequence_offset = session.sequence_offset.max(shared.sequence_offset);
         Self { patches: session.collect_rows(&shared, &ids), sequence_offset }
     }

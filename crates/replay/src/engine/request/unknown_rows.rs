@@ -1,5 +1,6 @@
 //! Withholds a mismatch that can come from a value which only the candidate writes, and which no executed request
-//! has supplied. Its writer may have responded after this request, or may not have been copied.
+//! has supplied. Its writer may have responded after this request, may not have been copied, or may
+//! be outside a test file.
 //!
 //! Nothing proves that there was such a writer, so the verdict is `not_reproduced`, which fails the gate.
 
@@ -60,6 +61,24 @@ fn is_valid_key(column: &ColumnSchema, word: &str) -> bool {
 }
 
 impl Engine {
+    /// Whether it executes only some sessions, outside a run, although others may have written what the
+    /// candidate's migration adds.
+    pub(super) fn lacks_other_sessions(&self) -> bool {
+        self.context.slots.get().is_none()
+            && !self.context.run.spec.candidate.config.migration_command.is_empty()
+    }
+
+    /// Whether the candidate may have written rows to `table` that it lacks. The control has not read that table.
+    fn may_lack_rows(&self, table: &TableSchema) -> bool {
+        match self.lacks_other_sessions() {
+            true => !self.production.read_history(|history| history.is_logged(table)),
+            false => {
+                !self.has_all_differences()
+                    && self.shared_rows.borrow().has_table(identify_table(table))
+            }
+        }
+    }
+
     /// Whether it gets the shared differences of all requests of the run since its generation.
     fn has_all_differences(&self) -> bool {
         let (generation, feed) =
@@ -164,8 +183,7 @@ impl RequestReplay<'_> {
                     .iter_mut()
                     .zip(updates)
                     .for_each(|(all, updates)| all.extend(updates));
-            } else if !engine.has_all_differences()
-                && engine.shared_rows.borrow().has_table(id)
+            } else if engine.may_lack_rows(table)
                 && own_patch.iter().all(|operation| identify_table(operation.table()) != id)
                 && execution.round.candidate.list_rows().all(|row| identify_table(&row.table) != id)
             {
@@ -201,10 +219,12 @@ impl RequestReplay<'_> {
         fields: &Fields,
     ) -> Result<Option<Execution>, ReplayError> {
         let may_lack_value = self.may_lack_value(rounds, best, fields).await?;
-        if self.use_dependence(|it| {
-            (may_lack_value || it.has_dependent_field(fields))
-                && it.failed_wait_count < MAX_FAILED_WAIT_COUNT
-        }) {
+        if self.engine.difference_feed.is_some()
+            && self.use_dependence(|it| {
+                (may_lack_value || it.has_dependent_field(fields))
+                    && it.failed_wait_count < MAX_FAILED_WAIT_COUNT
+            })
+        {
             let deadline = Instant::now() + OVERLAP_TIMEOUT;
             while Instant::now() < deadline {
                 sleep(OVERLAP_POLL_INTERVAL).await;
