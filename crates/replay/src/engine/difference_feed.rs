@@ -6,13 +6,15 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use shadowtee_capture::{SlotRange, Timestamp};
+use foldhash::HashSet;
+use shadowtee_capture::{GenerationId, SlotRange, Timestamp};
 use shadowtee_log::AttachmentReader;
 use shadowtee_state::ChangeHistory;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::differences::{Attachment, DatedDifference};
+use super::patch::{TableId, identify_table};
 use super::production::{ProductionState, RETENTION};
 use super::shared_rows::SharedRows;
 use crate::context::RunContext;
@@ -34,6 +36,9 @@ pub(super) struct DifferenceFeed {
     /// Those that have not been imported, by date and arrival, each with its session's sequence offset.
     queue: RefCell<BTreeMap<(Timestamp, u64), (DatedDifference, u64)>>,
     arrival_count: Cell<u64>,
+    generation: GenerationId,
+    /// The tables in which requests on the snapshot of `generation` have left values that production's rows lack.
+    pub diverged_tables: RefCell<HashSet<TableId>>,
     /// The least cursor of the other partitions, and since when it has had that value.
     cursor: Cell<(Timestamp, Instant)>,
     /// How often the reader has reached the end of the log.
@@ -68,6 +73,8 @@ impl DifferenceFeed {
             origin,
             queue: RefCell::default(),
             arrival_count: Cell::default(),
+            generation: generation.id,
+            diverged_tables: RefCell::default(),
             cursor: Cell::new((Timestamp::default(), Instant::now())),
             sync_count: Cell::default(),
             awaited_at: Cell::default(),
@@ -116,7 +123,10 @@ impl DifferenceFeed {
         }
     }
 
-    fn add_attachment(&self, Attachment { differences, sequence_offset, .. }: Attachment) {
+    fn add_attachment(&self, attachment: Attachment) {
+        let Attachment { differences, sequence_offset, diverged_tables, .. } = attachment;
+        let tables = diverged_tables.iter().filter(|it| it.0 == self.generation);
+        self.diverged_tables.borrow_mut().extend(tables.map(|it| identify_table(&it.1)));
         for dated in differences.into_iter().filter(|dated| self.has_difference(dated)) {
             let key = (dated.date.get_time(), self.arrival_count.get());
             self.arrival_count.set(key.1 + 1);

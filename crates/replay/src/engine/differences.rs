@@ -4,10 +4,13 @@
 //! and other partitions can read the shared ones.
 
 use std::cell::LazyCell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{RecordHeader, RowChange, RowOperation, Timestamp};
+use shadowtee_capture::{
+    GenerationId, RecordHeader, RowChange, RowOperation, TableSchema, Timestamp,
+};
 use shadowtee_diff::{Comparator, Round, RowDifference};
 use shadowtee_state::{ChangeHistory, State};
 use tokio::time::{Instant, sleep};
@@ -51,6 +54,8 @@ pub(super) struct Attachment {
     /// The session's values after the request.
     pub sequence_offset: u64,
     pub is_incomplete: bool,
+    /// The tables in which the request, on a generation's snapshot, has left values that production's rows lack.
+    pub diverged_tables: Vec<(GenerationId, Arc<TableSchema>)>,
 }
 
 impl Date {

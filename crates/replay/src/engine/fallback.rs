@@ -5,9 +5,10 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 
-use foldhash::HashSet;
-use shadowtee_capture::Timestamp;
+use foldhash::{HashMap, HashSet};
+use shadowtee_capture::{TableSchema, Timestamp};
 use shadowtee_state::{StaleTable, StateError};
 use shadowtee_verdict::Side;
 use tokio::sync::OnceCell;
@@ -119,7 +120,9 @@ pub(super) struct Fallbacks {
     /// The requests that production answered from this time on run on the fixed snapshot.
     fixed_from: Cell<Option<Timestamp>>,
     /// The tables in which requests on the snapshot have left the candidate values that production's rows lack.
-    pub diverged_tables: RefCell<HashSet<TableId>>,
+    diverged_tables: RefCell<HashSet<TableId>>,
+    /// By the end of such a request, its tables, until they are attached to its verdict for other partitions.
+    pub unsaved_tables: RefCell<HashMap<Timestamp, Vec<Arc<TableSchema>>>>,
     /// The causes of the refused changes that the summary has.
     reported_causes: RefCell<HashSet<String>>,
 }
@@ -165,13 +168,28 @@ impl Engine {
         Ok(cell.get_or_try_init(start).await?)
     }
 
-    /// Fails if `execution` has used one of [`Fallbacks::diverged_tables`].
+    /// Adds to [`Fallbacks::diverged_tables`] the `tables` of the request that ended at `time`.
+    pub(super) fn add_diverged_tables<'a>(
+        &self,
+        tables: impl Iterator<Item = &'a Arc<TableSchema>>,
+        time: Timestamp,
+    ) {
+        let tables = HashMap::from_iter(tables.map(|table| (identify_table(table), table)));
+        for (id, table) in tables {
+            self.fallbacks.diverged_tables.borrow_mut().insert(id);
+            self.fallbacks.unsaved_tables.borrow_mut().entry(time).or_default().push(table.clone());
+        }
+    }
+
+    /// Fails if `execution` has used one of [`Fallbacks::diverged_tables`], or of those of another engine.
     pub(super) fn check_diverged_tables(&self, execution: &Execution) -> Result<(), ReplayError> {
-        let diverged_tables = self.fallbacks.diverged_tables.borrow();
-        let mut tables = execution.reads.tables.iter().chain(&execution.candidate_tables);
-        match !diverged_tables.is_empty()
-            && tables.any(|it| diverged_tables.contains(&identify_table(it)))
-        {
+        let own = self.fallbacks.diverged_tables.borrow();
+        let others = self.difference_feed.as_ref().map(|feed| feed.diverged_tables.borrow());
+        let has_used = |diverged: &HashSet<TableId>| {
+            let mut tables = execution.reads.tables.iter().chain(&execution.candidate_tables);
+            !diverged.is_empty() && tables.any(|it| diverged.contains(&identify_table(it)))
+        };
+        match has_used(&own) || others.is_some_and(|others| has_used(&others)) {
             true => Err(ReplayError::Fallback(Fallback::DivergedTable)),
             false => Ok(()),
         }

@@ -96,6 +96,12 @@ impl Engine {
 
     /// Returns what to commit with the verdict of the request of `session` that ended at `time`.
     pub fn take_attachment(&self, session: &Session, time: Timestamp) -> Option<Vec<u8>> {
-        Some(session.memory.borrow_mut().take_attachment(time)?.encode(&self.context))
+        let mut attachment = session.memory.borrow_mut().take_attachment(time);
+        let tables = self.fallbacks.unsaved_tables.borrow_mut().remove(&time);
+        if let Some((tables, generation)) = tables.zip(self.production.generation.as_ref()) {
+            attachment.get_or_insert_default().diverged_tables =
+                tables.into_iter().map(|table| (generation.id, table)).collect();
+        }
+        Some(attachment?.encode(&self.context))
     }
 }

@@ -326,7 +326,12 @@ impl SessionMemory {
         let differences = own.unsaved.extract_if(.., |entry| entry.0 <= time);
         let differences = differences.map(|entry| entry.1).collect();
         let (sequence_offset, is_incomplete) = (self.sequence_offset, own.is_incomplete);
-        own.is_stored.then_some(Attachment { differences, sequence_offset, is_incomplete })
+        own.is_stored.then_some(Attachment {
+            differences,
+            sequence_offset,
+            is_incomplete,
+            ..Attachment::default()
+        })
     }
 
     /// Takes account of a request that another attempt or engine has executed.

@@ -150,6 +150,7 @@ impl RequestReplay<'_> {
             feed.filter(|feed| needs_check(self) && !is_complete() && !feed.is_stalled())
         {
             feed.wait_for_poll().await;
+            engine.check_diverged_tables(&best.execution)?;
             if let Some(other) = self.try_selection(best, Selection::Related).await? {
                 return Ok(Some(other));
             }
@@ -157,6 +158,7 @@ impl RequestReplay<'_> {
         if needs_check(self) {
             _ = timeout(WRITER_TIMEOUT, self.subject.pending_requests.wait_for_earlier(start))
                 .await;
+            engine.check_diverged_tables(&best.execution)?;
             let selections = [Selection::Related, Selection::Recent, Selection::All];
             for &selection in &selections[..if fields.is_empty() { 1 } else { selections.len() }] {
                 if let Some(other) = self.try_selection(best, selection).await? {

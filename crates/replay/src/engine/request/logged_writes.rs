@@ -118,7 +118,7 @@ impl RequestReplay<'_> {
         let tables =
             execution.round.list_observations().flat_map(|it| it.list_rows()).map(|it| &it.table);
         let tables = tables.filter(|table| has_accepted_difference || has_added_column(table));
-        engine.fallbacks.diverged_tables.borrow_mut().extend(tables.map(|it| identify_table(it)));
+        engine.add_diverged_tables(tables, self.subject.get_end());
     }
 
     /// A branch keeps its state through the call window, while production's late work saw other writers' commits.
