@@ -1,7 +1,8 @@
 """AUDIT-7: a cache without expiry is a match if only the response shows its outdated value.
 
 Trigger: 10 products are bought once. Staff then raise all prices in the database, and each product is
-bought again. The candidate responds with the first price that its process has read.
+bought again. The candidate responds with the first price that its process has read. Both purchases are in one
+session, since another partition's process has not cached the product.
 With --control, it also sends the price in a call.
 """
 
@@ -43,7 +44,8 @@ def charge_product(request):
 def buy_products(cluster, label):
     time.sleep(1)
     for product_id in range(1, 11):
-        cluster.send_request(label, "POST", "/checkout", {"product_id": product_id})
+        body = {"product_id": product_id}
+        cluster.send_request(label, "POST", "/checkout", body, session=product_id)
         time.sleep(0.2)
 
 
@@ -52,8 +54,11 @@ def test_case(cluster):
     buy_products(cluster, "old_price")
     cluster.execute_sql("UPDATE products SET price_cents = price_cents + 400")
     buy_products(cluster, "new_price")
-    cluster.finish_run()
-    return {"gate_exit_status": 1}, {"gate_exit_status": cluster.check_gate()}
+    match_count = cluster.finish_run()["new_price"]["match"]
+    return {"match_count": 0, "gate_exit_status": 1}, {
+        "match_count": match_count,
+        "gate_exit_status": cluster.check_gate(),
+    }
 
 
 case.run_test(test_case)

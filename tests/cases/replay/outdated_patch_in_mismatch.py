@@ -14,6 +14,8 @@ from node_cluster import IS_CONTROL_RUN, Case
 
 VARIANT = os.environ.get("VARIANT")
 case = Case(
+    # A request waits this long for a stalled change log.
+    settings={"replay.max_lag": '"20s"'},
     schema="CREATE TABLE orders (id int PRIMARY KEY, priority int)",
     policy="""
 [inbound."GET /menu"]
@@ -58,6 +60,8 @@ def test_case(cluster):
         cluster.send_request("insert", "POST", "/orders", session="user")
     for priority in () if VARIANT else (5, 1):
         cluster.send_request("update", "POST", "/priority", {"priority": priority}, session="user")
+        # A request that is queued behind that wait would be shed.
+        cluster.wait_for_verdicts()
     cluster.wait_for_verdicts()
     if not IS_CONTROL_RUN:
         cluster.start_node("snapshot")
