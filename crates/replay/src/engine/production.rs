@@ -38,6 +38,8 @@ pub(super) struct ProductionState {
     retained_from: Cell<Timestamp>,
     /// Since when requests have been waiting for the change log to grow.
     stalled_since: Cell<Option<Instant>>,
+    /// Where the change log was when that wait timed out. No request waits again until the log has passed it.
+    timed_out_at: Cell<Option<Timestamp>>,
 }
 
 impl ProductionState {
@@ -73,6 +75,7 @@ impl ProductionState {
             _images: candidate.0.into_iter().chain(control.0).collect(),
             retained_from: Cell::new(retained_from),
             stalled_since: Cell::default(),
+            timed_out_at: Cell::default(),
         })
     }
 
@@ -146,6 +149,10 @@ impl ProductionState {
         for (side, lease) in sides.flat_map(|(&side, it)| it.iter().map(move |lease| (side, lease)))
         {
             has_states &= loop {
+                let at = lease.server.read_history(ChangeHistory::complete_through);
+                if Some(at) <= self.timed_out_at.get() {
+                    break interval.end <= at;
+                }
                 let coverage =
                     lease.server.wait_for_history(interval.end + settings.call_window).await;
                 match coverage.map_err(|error| self.context.convert_state_error(side, error))? {
@@ -154,7 +161,10 @@ impl ProductionState {
                         break true;
                     }
                     Coverage::Stalled { .. } if self.record_stall() < settings.max_lag => {}
-                    Coverage::Ended { at } | Coverage::Stalled { at } => break interval.end <= at,
+                    Coverage::Stalled { at } => {
+                        self.timed_out_at.update(|time| time.max(Some(at)));
+                    }
+                    Coverage::Ended { at } => break interval.end <= at,
                 }
             };
         }
