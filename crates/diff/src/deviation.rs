@@ -55,6 +55,13 @@ impl Deviation {
         self.terms.is_empty() && self.kind != DifferenceKind::Reordered
     }
 
+    /// The value as JSON, if both sides have it, and it deviates only as the key of another row.
+    pub(crate) fn get_unmoved_value(&self) -> Option<&str> {
+        let actual = self.actual.as_ref().filter(|actual| actual.is_moved_key)?;
+        let value = &*self.reference.as_ref()?.prefix;
+        (actual.prefix == format!(r#"{{"{MOVED_KEY_LABEL}":{value}}}"#)).then_some(value)
+    }
+
     /// The actual status or failure as JSON, if that is what deviates.
     pub(crate) fn get_actual_status(&self) -> Option<&str> {
         self.actual.as_ref().filter(|_| self.field == "status").map(|status| &*status.prefix)

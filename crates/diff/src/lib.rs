@@ -20,6 +20,7 @@ mod evidence;
 mod false_fields;
 mod identifier;
 mod input;
+mod key_coincidence;
 mod map_entries;
 mod pair;
 mod pairing;

@@ -16,6 +16,7 @@ use crate::differences::ThreeWay;
 use crate::evidence::EvidenceBuilder;
 use crate::identifier::SessionState;
 use crate::input::{CallAnswer, format_route, get_status, measure_outcome};
+use crate::key_coincidence::remove_key_coincidences;
 use crate::profile::{Inputs, Variation};
 use crate::round::{Round, RoundResult};
 use crate::scope::Scope;
@@ -296,6 +297,7 @@ impl Reexecution {
             let deviations = self.results.iter().flat_map(|result| &result.reference);
             self.record_control_differences(comparator, deviations);
         }
+        remove_key_coincidences(&scope, &self.rounds, &mut self.results);
         let repetition = scope.check_invariants(&self.rounds, &mut self.results);
         self.decision = self.decide(&scope);
         let blamed = self.list_blame_on_control(&scope);
