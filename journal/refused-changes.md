@@ -22,8 +22,9 @@ error on a table that had nothing to do with the refusal (5 of 5 matched).
 - An execution in which either side uses a stale table is abandoned. After a rename, so is one in which only the candidate uses some table.
 - A session has a second memory for the snapshot. Before a request uses it, the session's requests since the last use are repeated there.
   One memory would apply a write twice on production's rows, or not at all on the snapshot's.
-- A request on the snapshot can write an added column, which production's rows then lack. That table also moves its requests to the snapshot,
-  in that partition.
+- A request on the snapshot can write an added column, which production's rows then lack. That table also moves its requests to the snapshot.
+  It is committed with the verdict, and a request that differs looks for it while it waits for the [shared rows](shared-rows.md). Before that, 6 of 6 correct reads in two partitions
+  were `not_reproduced` (STALE-1). They are now `state`, since the snapshot lacks the other session's inserts. The table is committed with its generation, because a newer one has no refusal.
 - On the snapshot, a request is `state` if production's commit for it changes a table that the control did not write. None of the 10 refunds matches.
 
 Each such request costs one abandoned execution and one fetch of its session's history. That cost has not been measured.

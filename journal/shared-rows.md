@@ -34,9 +34,27 @@ Only the first and the last were built. The others were rejected by reasoning, w
 - A request waits only for those that ended before its start, so waits form no cycle. A writer that commits and responds later is outside that order, and gets a timeout.
 - Substitution remains for values that nobody can supply. Its result fails the gate, since nothing shows that there was a writer.
 
+## Rows that no key selects (CLOCKED-9)
+
+Above 16 shared rows, a match had only the rows whose keys or foreign keys it mentioned. With a fallback for `NULL`, 20 of 20 wrong reads by a unique code matched.
+
+| Option | Result |
+|---|---|
+| Load all rows for each route's first match | Not built. That match can precede the rows, or read an older one. |
+| Index every value, and select by all messages | Not built. A response's amounts equal those of many rows by chance, and each row costs an update in every execution. |
+| **Index the values that at most 8 rows have, and select by the request alone** | The 20 reads by code are mismatches. It cannot help a request that mentions no row. |
+| **Repeat a sample of matches on the newest 1,024 rows** | The 3 reads of a sum over 40 rows are mismatches. The interval doubles up to 4,096 matches of a route, and returns to 1 after a find. |
+
+## Outside a run (CLOCKED-6)
+
+`shadowtee test` and `shadowtee replay` have no commits to follow, and skipped the substitution too. They now substitute without waiting, so 3 correct reads whose writer is
+not in the file are `not_reproduced` instead of mismatches. The test still fails. So does a real regression that reads an added column of a row without a patch, or an added table, but with
+that reason instead of a mismatch. Exporting the writers' sessions would give both a conclusive verdict, and is not built.
+
 ## What remains
 
 - A reader with a fallback hides a missing value. Its matches do not wait until one wrong value has been seen on the route, so a rare one can match within the lead of 10 s.
+- A row is indexed by the values of its first difference. A rare wrong row that only a range, a join or a later value selects is found only if a sampled request reads it.
 - A write that reads an added column, such as a counter, is not executed again when an earlier value arrives.
 - Partitions draw equal keys for an added table with a sequence. The first row stays, and the rows count as incomplete.
 - A route whose results need another partition's newest rows advances by one such request for each commit.

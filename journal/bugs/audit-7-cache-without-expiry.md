@@ -8,3 +8,5 @@
   and the verdict is `not_reproduced`. **Partly open:** an outdated value that only a response or a row shows still matches.
 - **Cost:** A correct cache can fail the gate if it decides a call, and a request of another partition refreshes it.
 - **Test:** `tests/cases/replay/cache_without_expiry_is_match.py`
+- **On the branch engine:** The first execution's difference stands, so the 10 outdated responses of `outdated_cache_in_response_matches.py` are `not_reproduced` and fail the gate.
+  That script's result had depended on the number of partitions, not on timing: with 6, no product was bought twice in one partition, so no process had an outdated value. It now buys each in one session.

@@ -10,3 +10,5 @@
 - **Test:** `tests/cases/replay/lane_lacks_write_without_lane.py`
 - **Second fix:** The same holds after an equal write that may have outdated a patch (FINAL-1, found by an independent tester (a model),
   `tests/cases/replay/outdated_patch_in_mismatch.py`).
+- **On the branch engine:** `outdated_patch_in_mismatch.py` timed out for two reasons. A request waits `max_lag` for a stalled change log, 10 minutes by default. After that wait, each request still
+  waited 10 s for each server at each check, and the first verdict took 62 s with a `max_lag` of 20 s. `wait_for_states` now waits again only once the log has advanced.

@@ -3,7 +3,7 @@
 Trigger: the candidate's migration adds `items.total_cents`, which it writes and reads correctly. A staff session
 creates the rows, and only the session that reads them is exported. Every request of the run matches.
 Expected: no mismatch. A run gives such a read without a writer `not_reproduced`.
-Cause: a test has no `difference_feed`, so `check_late_rows` returns before `check_unknown_rows`.
+Cause: a test has no `difference_feed`, so `check_late_rows` returned before `check_unknown_rows`.
 With --control, the staff session is exported too.
 """
 
@@ -28,6 +28,7 @@ keep = ["id", "price_cents"]
     schema="CREATE TABLE items (id int PRIMARY KEY, price_cents int);",
     settings={
         "replay.candidate": '"v2"',
+        "replay.sandboxes_per_shard": 1,
         "service.v2.migration_command": json.dumps([SYSTEM_PYTHON, "-c", MIGRATION]),
     },
 )

@@ -3,7 +3,7 @@
 Trigger: the candidate's migration adds `items.total_cents`. It writes a hundredth of the right value, and reads the
 column with a fallback for NULL. A staff session creates 20 rows, and 8 s later customers read each by a unique code.
 Expected: no read matches, and the gate fails.
-Cause: above 16 shared rows, a match is only checked with `Selection::Related`, which needs a key or a foreign key.
+Cause: above 16 shared rows, a match was only checked with `Selection::Related`, which needed a key or a foreign key.
 With --control, there are 16 rows.
 """
 
