@@ -15,7 +15,8 @@ An empty cell means that no test shows what is open.
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| CLOCKED-9 | Above 16 shared rows, a match is checked only with `Selection::Related`. A wrong value in an added column matches if no message has its row's key, even in one partition. | `replay/wrong_new_column_found_by_other_column_matches.py` |
+| CLOCKED-9, in part | A rare wrong value in an added column can match if only a range, a join or a sum selects its row, and its table has over 16 shared rows. Only a sample of matches gets the newest 1,024. |  |
+| SERIAL-2 | A reference to the wrong new row matches if only some rounds have it, because the control varies in that field with the sequence. | `an_intermittent_wrong_reference_to_a_sequences_keys_does_not_match` |
 | CLOCKED-1 | `measure_on_spare_pair` repeats a session only if the control's status changes, so an increase in cost that needs the session's memory is not confirmed. | `verdicts/cost_of_session_in_memory_passes_gate.py` |
 | TIMELINE-1, in part | Exact windows and jumps (`replay/src/engine/timeline.rs`) move the monotonic clock ahead of the captures and empty a short-lived cache, so a regression that needs one shows only between them. `shadowtee test` and `shadowtee replay` use only exact windows. |  |
 | TIMELINE-2, in part | A late write that both sides make and production did not is found only for a row that the request refers to. |  |
@@ -31,7 +32,6 @@ An empty cell means that no test shows what is open.
 | RELAY-6, in part | Calls below 10 ms and two-way streams get no delay, so a timeout that is too short for them matches. |  |
 | AUDIT-6, in part | After a change that the migrated schema refuses, as for a rename or a `CHECK`, the requests that use its table run on the snapshot, and all requests if the migration adds a trigger. A regression in a read that needs production's later rows can then match, as it can without a change log, where other sessions' inserts, counters and times are not shared. |  |
 | AUDIT-5, in part | A reader with a fallback for `NULL` in an added column waits for other partitions only after one wrong value has been a mismatch on its route (`RowDependence::may_depend`). A rare wrong value that is read before its writer's commit can match. |  |
-| AUDIT-7, in part | A cache that another writer's change has outdated can match if only the response shows it. The script passed in 3 of 3 runs, but its result depends on timing. | `replay/outdated_cache_in_response_matches.py` |
 | RACE-1, in part | The race check samples pairs in one partition. On a route with under 243 pairs, a race without a timer, call, statement or Redis write in its window must occur in a fifth of simultaneous overlaps. |  |
 | RACE-2 | A failover loses the pending race checks. The gate does not notice. |  |
 | TABLE-9 | A wrong late Kafka message that shares no value with its request had no provable owner. Executors should give it one. Its script passed in 3 of 3 runs, and is still listed as a possible failure. | `stores/unlinked_late_kafka_message_matches.py` |
@@ -92,10 +92,8 @@ An empty cell means that no test shows what is open.
 | REVIEW-13 | A value in the candidate's memory that another session's request invalidates made 48 of 50 reads `not_reproduced`. Overlapping requests commit in another order than they respond, and the search for a state fills the caches of spare pairs ([the clock](capture-clock.md#order)). | `concurrency/added_cache_fails_gate_under_concurrency.py` |
 | TIMELINE-8, in part | A sum of an added column over rows whose writer was not copied or was evicted (above 32,768 rows) can be a mismatch, and so can a counter there that two partitions change at once. A keyed read of such a row is `not_reproduced`. |  |
 | PATCH-1, in part | A request that uses the table of a refused change runs on the snapshot, so its reads of other sessions' later inserts get no conclusive verdict. A required column is still refused if it has a domain, or is a date or UUID that never had a default. |  |
-| STALE-1 | By the code, a table to which a request on the snapshot writes an added column moves to the snapshot only in that partition. Another partition's read of the column can be a mismatch or `not_reproduced`. |  |
 | CLOCKED-5 | The late write that first shows a route to have any never enters its session's patch, since `decide` returns before `record_writes` for a revision. The session's later requests may also have run already. Reads of it are mismatches, which breaks P4. | `background/session_lacks_revised_late_write.py` |
-| CLOCKED-6 | `shadowtee test` has no `difference_feed`, and skips `check_unknown_rows`. A correct added column whose writer is outside the file is a mismatch. | `operations/test_file_blames_added_column.py` |
-| SERIAL-1 | A constant that equals a short generated key by chance is `not_reproduced`. | `a_constant_that_equals_a_short_key_by_chance_matches` |
+| CLOCKED-6, in part | `export` does not add the sessions that wrote an added column or table. A correct read of it is `not_reproduced` in `shadowtee test`, which then fails. |  |
 | SAMPLE-1 | A list of random rows was `not_reproduced` in 2 of 180 simulated requests, when the sides differed in another field in each round. Many such requests are `nondeterministic`. |  |
 | PATCH-4 | A correct cache with a monotonic expiry can be `not_reproduced` after another writer's change, if a call shows it. The script passed once since long pauses pass on the serving pair, and is still listed as a possible failure. | `replay/expiring_cache_fails_gate.py` |
 | REVIEW-14, in part | A duration that covers only a part of the sides' difference in speed needs a `generated` rule. |  |
@@ -156,7 +154,7 @@ An empty cell means that no test shows what is open.
 | T2, in part | CI runs the short accuracy and fault tests, but not the promise check, the soak test or the deployment tests. |  |
 | T5, in part | The soak test's memory ratio depends on its last sample. It has not run with its stricter targets. |  |
 | T7, in part | Power cuts and the fleet were last run before the two-stage engine. |  |
-| T11, in part | Of 151 extended scripts that ran on the branch engine, these failed for unknown causes and are not listed as expected: `replay/outdated_patch_in_mismatch.py` times out with the snapshot node down, and `concurrency/one_race_fails_gate.py` and `replay/request_with_10000_calls_has_no_verdict.py` exceeded 150 s once under load. The extended scripts of `connectors/`, `operations/`, `database/`, `log/` and `masking/`, those that take minutes, and the promise check have not run on it. |  |
+| T11, in part | Of 151 extended scripts that ran on the branch engine, `concurrency/one_race_fails_gate.py` exceeded 150 s once under load, for an unknown cause. The extended scripts of `connectors/`, `operations/`, `database/`, `log/` and `masking/`, those that take minutes, and the promise check have not run on it. |  |
 | T12 | `operations/calibrate_leaves_unmasked_overlays.py` never sees the unmasked value on disk, so it cannot set up its trigger. The cleanup after `SIGHUP` is unverified on the branch engine. |  |
 | T8, in part | `replay/reports.rs` allows a factor of two in pace. |  |
 | T9 | The cgroup tests are outside CI. The image was never built, and the security profiles were never loaded. |  |
