@@ -68,7 +68,7 @@ impl PendingRequests {
         self.wait_for_keys_before((header.timestamp, header.id)).await;
     }
 
-    async fn wait_for_keys_before(&self, key: RequestKey) {
+    pub(super) async fn wait_for_keys_before(&self, key: RequestKey) {
         let find_last = || self.0.ends.borrow().range(..key).next_back().map(|it| it.1.clone());
         while let Some(end) = find_last() {
             end.wait().await;

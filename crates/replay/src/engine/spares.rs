@@ -10,6 +10,7 @@ use futures::future::join_all;
 use tokio::sync::Notify;
 
 use super::pair::ExecutorPair;
+use super::pending::{PendingRequests, RequestKey};
 use super::production::ProductionState;
 use crate::ReplayError;
 use crate::context::RunContext;
@@ -46,6 +47,14 @@ pub(super) struct SparePairs {
     max_count: usize,
     spares: RefCell<Vec<Spare>>,
     starting_count: Cell<usize>,
+    queue: WaitQueue,
+}
+
+/// The requests that wait for a pair.
+#[derive(Default)]
+struct WaitQueue {
+    /// Those that are served in the order of the log, in which their verdicts are committed.
+    ordered_requests: PendingRequests,
     release_signal: Notify,
 }
 
@@ -66,13 +75,34 @@ impl Spare {
     }
 }
 
+impl WaitQueue {
+    /// Returns the first result of `try_acquire`, which it calls again after each release. The request `key`
+    /// lets every earlier one acquire first.
+    async fn wait_for_result<T>(
+        &self,
+        key: Option<RequestKey>,
+        try_acquire: impl Fn() -> Option<T>,
+    ) -> T {
+        let _guard = key.map(|key| self.ordered_requests.add_key(key));
+        loop {
+            if let Some(key) = key {
+                self.ordered_requests.wait_for_keys_before(key).await;
+            }
+            match try_acquire() {
+                Some(result) => return result,
+                None => self.release_signal.notified().await,
+            }
+        }
+    }
+}
+
 impl SparePairs {
     pub fn new(max_count: usize) -> Self {
         Self {
             max_count,
             spares: RefCell::default(),
             starting_count: Cell::default(),
-            release_signal: Notify::new(),
+            queue: WaitQueue::default(),
         }
     }
 
@@ -92,15 +122,16 @@ impl SparePairs {
         allowed: AllowedHistory,
         subject: &Subject,
     ) -> Result<SpareLease<'_>, ReplayError> {
-        let keys = [subject.route, hash_value(subject.production.capture.header.id)];
-        loop {
-            if let Some(pair) = self.take_idle_pair(allowed, keys) {
-                return Ok(SpareLease { pair, owner: self });
-            }
-            if self.has_capacity() {
-                break;
-            }
-            self.release_signal.notified().await;
+        let header = &subject.production.capture.header;
+        let keys = [subject.route, hash_value(header.id)];
+        // With another history, a later request can use a pair that an earlier one cannot.
+        let key = (allowed == AllowedHistory::Any).then_some((header.timestamp, header.id));
+        let try_acquire = || {
+            let pair = self.take_idle_pair(allowed, keys);
+            (pair.is_some() || self.has_capacity()).then_some(pair)
+        };
+        if let Some(pair) = self.queue.wait_for_result(key, try_acquire).await {
+            return Ok(SpareLease { pair, owner: self });
         }
         let spare = self.start_spare((context, production), subject).await?;
         let (pair, history) = (spare.pair.clone(), HashSet::from_iter(keys));
@@ -139,7 +170,7 @@ impl SparePairs {
         self.starting_count.update(|count| count + 1);
         let result = Box::pin(ExecutorPair::start(context, production, subject.get_start())).await;
         self.starting_count.update(|count| count - 1);
-        self.release_signal.notify_waiters();
+        self.queue.release_signal.notify_waiters();
         Ok(Spare {
             pair: Rc::new(result?.0),
             history: HashSet::default(),
@@ -188,6 +219,43 @@ impl Drop for SpareLease<'_> {
         let mut spares = self.owner.spares.borrow_mut();
         let leased = spares.iter_mut().filter(|spare| Rc::ptr_eq(&spare.pair, &self.pair));
         leased.for_each(|spare| spare.idle_since = Some(Instant::now()));
-        self.owner.release_signal.notify_waiters();
+        self.owner.queue.release_signal.notify_waiters();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use shadowtee_capture::{CaptureId, Timestamp};
+
+    use super::*;
+
+    fn build_key(time: u64) -> Option<RequestKey> {
+        Some((Timestamp(time), CaptureId::default()))
+    }
+
+    #[test]
+    fn the_earliest_waiting_request_gets_a_released_pair() {
+        let (queue, idle_pair) = (WaitQueue::default(), Cell::new(None));
+        let mut waits = [3, 2, 1].map(|time| {
+            Box::pin(queue.wait_for_result(build_key(time), || idle_pair.take()).fuse())
+        });
+        let mut poll_all = || waits.iter_mut().position(|wait| wait.now_or_never().is_some());
+        assert_eq!(poll_all(), None);
+        for expected_index in [2, 1, 0] {
+            idle_pair.set(Some(()));
+            queue.release_signal.notify_waiters();
+            assert_eq!(poll_all(), Some(expected_index));
+        }
+    }
+
+    #[test]
+    fn a_cancelled_wait_blocks_no_later_request() {
+        let queue = WaitQueue::default();
+        let mut earlier = Box::pin(queue.wait_for_result(build_key(1), || None::<()>));
+        let mut later = Box::pin(queue.wait_for_result(build_key(2), || Some(())));
+        assert_eq!([(&mut earlier).now_or_never(), (&mut later).now_or_never()], [None; 2]);
+        drop(earlier);
+        assert_eq!(later.now_or_never(), Some(()));
     }
 }
