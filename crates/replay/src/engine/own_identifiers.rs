@@ -3,11 +3,14 @@
 //! Production's rows give a later request most identifiers. The others live in a process's memory or in a signed
 //! cookie, or are stored as a hash, so a later request needs each side's own value.
 
+mod cookies;
+
 use foldhash::HashSet;
 use shadowtee_capture::{ColumnValue, RowChange, RowOperation};
 use shadowtee_diff::{Comparator, Round, SessionIdentifiers};
 use shadowtee_state::{Assignment, ChangeHistory, PatchOperation};
 
+use self::cookies::list_stored_cookies;
 use super::commits::Counterparts;
 use super::words::list_texts;
 
@@ -194,11 +197,21 @@ pub(super) fn learn_own_identifiers(
                 || (identifier.len() >= MIN_SUBSTRING_LENGTH && value.contains(identifier))
         })
     };
+    let outcomes = [&round.production.capture.exchange.outcome, &round.control.outcome];
+    let [production, control] = outcomes.map(|outcome| Some(&outcome.response()?.headers));
+    let cookies = list_stored_cookies([production?, control?], is_stored);
+    // A mapping can be of one term of a cookie.
+    let is_in_cookie = |identifier: &str| {
+        cookies.iter().any(|cookie| cookie.contains(identifier))
+            && !identifier.bytes().all(|byte| byte.is_ascii_digit())
+    };
     let known = HashSet::from_iter(round.identifiers.messages.list_production_values());
     let (mut learned, mut identifiers) = (comparator.learn_identifiers(round), Vec::new());
     learned.messages.retain_mappings(|identifier| {
-        let is_new =
-            !known.contains(identifier) && !identifier.is_empty() && !is_stored(identifier);
+        let is_new = !known.contains(identifier)
+            && !identifier.is_empty()
+            && !is_stored(identifier)
+            && !is_in_cookie(identifier);
         identifiers.extend(is_new.then(|| identifier.to_owned()));
         is_new || known.contains(identifier)
     });
