@@ -25,7 +25,7 @@ fn parse_source<'a>(text: &'a str, source: &str) -> Result<Value<'a>, DecodeErro
 }
 
 /// Like [`parse_json`], for a `text` that does not outlive the call.
-pub(super) fn parse_owned_json(text: &str) -> Result<Value<'static>, DecodeError> {
+pub(crate) fn parse_owned_json(text: &str) -> Result<Value<'static>, DecodeError> {
     parse_json(text).map(copy_value)
 }
 

@@ -15,7 +15,7 @@ use shadowtee_codec::{CodecError, MAX_DEPTH};
 pub(crate) use self::editable::EditableBody;
 pub(crate) use self::elide::elide_json_bodies;
 pub(crate) use self::html::{format_selector, split_element};
-pub(crate) use self::json::parse_json;
+pub(crate) use self::json::{parse_json, parse_owned_json};
 use crate::value::{Member, Value};
 
 /// A body that is not valid in its format.
@@ -57,7 +57,7 @@ pub(crate) fn decode(format: Format, body: &[u8]) -> Result<Value<'_>, DecodeErr
         Format::EventStream => event_stream::parse_event_stream(to_text()?),
         _ => match format.get_codec() {
             Some(codec) => {
-                let mut value = json::parse_owned_json(&codec.decode(body)?)?;
+                let mut value = parse_owned_json(&codec.decode(body)?)?;
                 if format == Format::Protobuf {
                     protobuf::add_wire_types(&mut value, body);
                 }

@@ -1,5 +1,6 @@
 //! Writes to stores other than the database.
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use shadowtee_diff::{StoreWrite, WriteValue};
 
@@ -121,7 +122,7 @@ fn wrap_in_zlib(content: &[u8]) -> Vec<u8> {
 #[test]
 fn a_random_identifier_in_a_binary_value_hides_no_wrong_number_beside_it() {
     type Encoder = fn(&str, u8) -> Vec<u8>;
-    let encoders: [(Encoder, &str); 4] = [
+    let encoders: [(Encoder, &str); 5] = [
         (|id, count| [b"\x02\x48", id.as_bytes(), &[2 * count]].concat(), "bytes2"),
         (
             |id, count| [b"\x02\x40", id.replace('-', "").as_bytes(), &[2 * count]].concat(),
@@ -138,6 +139,13 @@ fn a_random_identifier_in_a_binary_value_hides_no_wrong_number_beside_it() {
         (
             |id, count| wrap_in_zlib(format!(r#"{{"i":"{id}","n":{count}}}"#).as_bytes()),
             "(deflate).n",
+        ),
+        (
+            |id, count| {
+                let body = BASE64_STANDARD.encode(format!(r#"[{{"i":"{id}","n":{count}}}]"#));
+                format!(r#"{{"body":"{body}"}}"#).into()
+            },
+            "body.(base64)[].n",
         ),
     ];
     for (encode, field) in encoders {

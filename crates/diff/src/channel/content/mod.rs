@@ -3,14 +3,17 @@
 mod opaque;
 mod pickle;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
+
 pub(super) use self::opaque::decode_opaque;
 use self::opaque::{split_strings, to_text};
 use self::pickle::decode_pickle;
-use crate::body::{Format, decode};
+use crate::body::{Format, decode, parse_owned_json};
 use crate::value::Value;
 
 /// Names a format other than JSON. A reader of one format cannot read the same tree in another.
 const FORMAT_KEY: &str = "(format)";
+const BASE64_KEY: &str = "(base64)";
 
 fn add_format_name<'a>(mut value: Value<'a>, name: String) -> Value<'a> {
     let member = (FORMAT_KEY.into(), Value::String(name.into()));
@@ -21,9 +24,32 @@ fn add_format_name<'a>(mut value: Value<'a>, name: String) -> Value<'a> {
     value
 }
 
+/// Returns the JSON object or array that `text` encodes in Base64.
+fn decode_base64_json(text: &str) -> Option<Value<'static>> {
+    // The first digits of an encoded `{` and `[`.
+    let bytes = text.starts_with(['e', 'W']).then(|| BASE64_STANDARD.decode(text).ok())??;
+    parse_owned_json(str::from_utf8(&bytes).ok()?).ok()
+}
+
+/// Decodes the strings in `value` that are Base64 of JSON, as the body in a queue's envelope is. Noise in one of their
+/// values then covers no other.
+fn expand_base64(value: &mut Value) {
+    match value {
+        Value::Array(elements) => elements.iter_mut().for_each(expand_base64),
+        Value::Object(members) => members.iter_mut().for_each(|it| expand_base64(&mut it.1)),
+        Value::String(text) => {
+            if let Some(content) = decode_base64_json(text) {
+                *value = Value::Object(vec![(BASE64_KEY.into(), content)]);
+            }
+        }
+        _ => {}
+    }
+}
+
 fn decode_structure(format: Format, bytes: &[u8]) -> Option<Value<'_>> {
     let is_structured = |value: &Value| matches!(value, Value::Object(_) | Value::Array(_));
-    let value = decode(format, bytes).ok().filter(is_structured)?;
+    let mut value = decode(format, bytes).ok().filter(is_structured)?;
+    expand_base64(&mut value);
     Some(if format == Format::Json { value } else { add_format_name(value, format!("{format:?}")) })
 }
 
