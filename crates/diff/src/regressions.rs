@@ -39,6 +39,14 @@ impl Comparator {
             && results.iter().flat_map(|it| it.reference.iter().chain(&it.candidate)).any(is_chance)
     }
 
+    /// Whether the control may deviate from production in `earlier` because of a random value that is not known yet.
+    /// `round` has equal inputs. If that reproduces production, the cause is what the process of `earlier` remembers.
+    pub fn may_have_random_value(&self, round: &Round, earlier: &Round) -> bool {
+        self.measure_distance(round) > 0
+            && !self.is_control_repeated(round, earlier)
+            && !self.differ_only_by_chance([round, earlier])
+    }
+
     /// Returns in how many places the candidate differs from the control in `round`, except for known noise
     /// and what a rule accepts.
     pub fn count_regressions(&self, round: &Round) -> usize {

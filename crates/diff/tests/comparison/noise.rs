@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use shadowtee_diff::Repetition;
+
 use crate::support::*;
 
 /// The requests of one run.
@@ -514,4 +516,19 @@ fn a_path_that_the_control_has_left_on_warm_processes_needs_twenty_rounds() {
         respond_ok("{}").with_call(if has_other_path { "POST /second" } else { "POST /first" }, "")
     });
     assert_eq!(description, "match");
+}
+
+#[test]
+fn a_deviation_is_not_random_if_a_repetition_has_it_too_or_reproduces_production() {
+    for (repeated_total, expected) in [(7, true), (6, false), (5, false)] {
+        let mut session = Session::new();
+        let production =
+            session.build_production(build_request("GET /a", ""), respond_with_field("total", 5));
+        let [first, second] = [6, repeated_total].map(|total| {
+            let service = |_| respond_with_field("total", total);
+            session.execute_round(&production, &service, Repetition::default())
+        });
+        let actual = session.comparator.may_have_random_value(&second, &first);
+        assert_eq!(actual, expected, "repeated_total = {repeated_total}");
+    }
 }

@@ -27,9 +27,7 @@ impl RequestReplay<'_> {
         let version = comparator.profile_version();
         let second = self.execute_again(view, 0, AllowedHistory::Any).await?;
         // A value that follows from the session's earlier requests differs only on a spare pair.
-        if !comparator.is_control_repeated(&second.round, &first.round)
-            && !comparator.differ_only_by_chance([&second.round, &first.round])
-        {
+        if comparator.may_have_random_value(&second.round, &first.round) {
             let third = match self.engine.context.is_keyless(&self.subject.request) {
                 true => None,
                 false => {
