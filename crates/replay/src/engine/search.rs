@@ -7,6 +7,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,12 +15,16 @@ use std::time::Duration;
 use shadowtee_capture::{RowChange, RowOperation, TableSchema, Timestamp};
 use shadowtee_state::{ChangeHistory, State};
 
+use super::patch::identify_table;
+
 /// The most attempts for one request.
 const MAX_ATTEMPT_COUNT: usize = 32;
 /// How many transactions are considered as a request's own, or as the source of a differing value.
 const MAX_RANKED_COUNT: usize = 8;
 /// A transaction is taken as a request's own if it has this share of the highest score.
 const MIN_SCORE_RATIO: f32 = 0.5;
+/// A request rarely repeats a transaction that writes this many tables.
+const MIN_UNREPEATED_TABLE_COUNT: usize = 3;
 /// The origin of this many rows of a transaction is looked up.
 const MAX_TRACED_ROW_COUNT: usize = 32;
 /// Another's commit is tried after each of this many first statements.
@@ -146,6 +151,23 @@ fn list_creations(history: &ChangeHistory, earliest: State, index: State) -> Vec
     chains.flatten().collect()
 }
 
+/// Whether `entry` of `ranking` is probably a concurrent request's version of a transaction with a higher score.
+fn is_concurrent_version(
+    history: &ChangeHistory,
+    ranking: &[(State, f32)],
+    entry: (State, f32),
+) -> bool {
+    let list_tables = |index| {
+        let changes = history.get_transaction(index).into_iter().flat_map(|it| &it.changes);
+        BTreeSet::from_iter(changes.map(|change| identify_table(&change.row.table)))
+    };
+    let mut higher = ranking.iter().filter(|other| other.1 > entry.1);
+    higher.any(|other| {
+        let tables = list_tables(other.0);
+        tables.len() >= MIN_UNREPEATED_TABLE_COUNT && tables == list_tables(entry.0)
+    })
+}
+
 impl StateSearch {
     pub fn new(history: &ChangeHistory, request: &SearchRequest) -> Self {
         let Range { start, end } = request.interval;
@@ -161,15 +183,21 @@ impl StateSearch {
             false => history.rank_transactions(earliest..latest, request.values, MAX_RANKED_COUNT),
         };
         let min_score = ranking.first().map_or(0.0, |best| best.1 * MIN_SCORE_RATIO);
-        let own_commits = ranking.iter().filter(|entry| entry.1 >= min_score);
-        let mut key_sources = Vec::from_iter(own_commits.map(|entry| entry.0));
-        let creations = key_sources.iter().flat_map(|&it| list_creations(history, earliest, it));
-        key_sources.extend(Vec::from_iter(creations));
+        let (mut key_sources, mut first_commit) = (Vec::new(), None);
+        for &entry in ranking.iter().filter(|entry| entry.1 >= min_score) {
+            let mut commits = list_creations(history, earliest, entry.0);
+            commits.push(entry.0);
+            first_commit = commits.iter().copied().chain(first_commit).min();
+            // A service may cache a wrong key, which would mislead all of the session's later requests.
+            if !is_concurrent_version(history, &ranking, entry) {
+                key_sources.extend(commits);
+            }
+        }
         key_sources.sort_unstable();
         key_sources.dedup();
         let may_have_written = !request.has_safe_method && request.has_succeeded;
-        let state = match key_sources.first() {
-            Some(&index) => index,
+        let state = match first_commit {
+            Some(index) => index,
             None if may_have_written => earliest,
             None => history.find_state(start + end.duration_since(start) / 2).max(earliest),
         };

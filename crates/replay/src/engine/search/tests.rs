@@ -9,13 +9,21 @@ fn at_second(second: u64) -> Timestamp {
 
 /// Returns a history whose transaction at index `i` makes one of `changes` at second `10 * (i + 1)`.
 fn build_history(changes: &[(&str, &str)]) -> ChangeHistory {
+    build_history_in_tables(changes, &["items"])
+}
+
+/// Like [`build_history`], but each transaction makes its change in each of `table_names`.
+fn build_history_in_tables(changes: &[(&str, &str)], table_names: &[&str]) -> ChangeHistory {
     let transactions = (1..).zip(changes).map(|(number, (old_row, new_row))| LoggedTransaction {
         timestamp: at_second(10 * number),
         time_error: Duration::ZERO,
-        changes: vec![LoggedChange {
-            row: create_change(old_row, new_row),
+        changes: Vec::from_iter(table_names.iter().map(|&name| LoggedChange {
+            row: RowChange {
+                table: TableSchema { name: name.into(), ..(*create_table()).clone() }.into(),
+                ..create_change(old_row, new_row)
+            },
             unchanged_columns: Vec::new(),
-        }],
+        })),
     });
     let mut history = ChangeHistory::new(at_second(0), None);
     let (transactions, complete_through) = (transactions.collect(), at_second(1000));
@@ -93,6 +101,19 @@ fn a_write_starts_before_the_insert_of_a_row_that_its_commit_updates() {
         let search = StateSearch::new(&build_history(&changes), &describe_write(5..65, &[value]));
         let View { state, key_sources, .. } = search.first_view();
         assert_eq!((*state, key_sources), (expected[0], &expected));
+    }
+}
+
+#[test]
+fn a_concurrent_requests_similar_commit_bounds_the_state_but_supplies_no_keys() {
+    let changes = [("", "101 700 green/large"), ("", "102 700 green/large")];
+    let request = describe_write(5..25, &["700", "green", "large", "102"]);
+    for (table_names, expected) in
+        [(&["orders", "lines", "carts"][..], &[1][..]), (&["orders", "lines"], &[0, 1])]
+    {
+        let search = StateSearch::new(&build_history_in_tables(&changes, table_names), &request);
+        let View { state, key_sources, .. } = search.first_view();
+        assert_eq!((*state, &key_sources[..]), (0, expected), "{table_names:?}");
     }
 }
 
