@@ -14,9 +14,36 @@ use crate::cleared_booleans::ClearedColumn;
 use crate::engine::pool::AllowedHistory;
 use crate::engine::search::View;
 
+/// A difference that a third of all executions have is absent from this many once in 650 times.
+const UNCHANGED_EXECUTION_COUNT: usize = 16;
+
 fn is_uncaptured(effect: &Effect) -> bool {
     effect.as_write().is_some()
         || effect.as_call().is_some_and(|call| call.answer == CallAnswer::StubbedWrite)
+}
+
+/// Returns whether the sides differ in a field only while a column is true, or `None` if that cannot be set.
+///
+/// `list_differences` executes the request with or without the column set. `known_fields` differ without it, and
+/// get those that are found to.
+async fn depends_on_column(
+    known_fields: &mut BTreeSet<String>,
+    list_differences: impl AsyncFn(bool) -> Result<Option<BTreeSet<String>>, ReplayError>,
+) -> Result<Option<bool>, ReplayError> {
+    let Some(fields) = list_differences(true).await? else { return Ok(None) };
+    if fields.is_subset(known_fields) {
+        return Ok(Some(false));
+    }
+    let Some(repeated_fields) = list_differences(true).await? else { return Ok(Some(true)) };
+    let fields = &fields & &repeated_fields;
+    // A race between a service's processes can also make two executions in a row differ.
+    for _ in 0..UNCHANGED_EXECUTION_COUNT {
+        if fields.is_subset(known_fields) {
+            break;
+        }
+        known_fields.extend(list_differences(false).await?.unwrap_or_default());
+    }
+    Ok(Some(!fields.is_subset(known_fields)))
 }
 
 impl RequestReplay<'_> {
@@ -25,15 +52,17 @@ impl RequestReplay<'_> {
         let (context, execution) = (&self.engine.context, &outcome.execution);
         let columns = (context.cleared_booleans.borrow_mut())
             .take_due_columns(self.subject.route, &execution.reads.tables);
+        if columns.is_empty() {
+            return Ok(());
+        }
+        let mut known_fields = context.comparator.list_side_differences(&execution.round);
         for column in columns {
-            let known_fields = context.comparator.list_side_differences(&execution.round);
-            let is_uncompared = match self.list_differences_with(&column, &outcome.view).await? {
-                None => execution.round.control.effects.iter().any(is_uncaptured),
-                Some(fields) if fields.is_subset(&known_fields) => false,
-                // A difference by chance is not repeated.
-                Some(fields) => (self.list_differences_with(&column, &outcome.view).await?)
-                    .is_none_or(|repeated| !(&fields & &repeated).is_subset(&known_fields)),
+            let list_differences = async |is_set: bool| {
+                self.list_differences_with(is_set.then_some(&column), &outcome.view).await
             };
+            let is_uncompared = depends_on_column(&mut known_fields, list_differences)
+                .await?
+                .unwrap_or_else(|| execution.round.control.effects.iter().any(is_uncaptured));
             if is_uncompared {
                 context.count_cleared_booleans(vec![column.path]);
             }
@@ -41,16 +70,16 @@ impl RequestReplay<'_> {
         Ok(())
     }
 
-    /// Returns the fields in which the sides differ if `column` is true, or `None` if it cannot be set.
+    /// Returns the fields in which the sides differ if any given `column` is true, or `None` if it cannot be set.
     async fn list_differences_with(
         &self,
-        column: &ClearedColumn,
+        column: Option<&ClearedColumn>,
         view: &View,
     ) -> Result<Option<BTreeSet<String>>, ReplayError> {
         let view = View { early_view: None, ..view.clone() };
         let (engine, mut input) = (self.engine, self.build_input(&view, 0));
         for branch in &mut input.branches {
-            branch.true_column = Some(column.table.clone());
+            branch.true_column = column.map(|it| it.table.clone());
         }
         let execute =
             engine.pool.execute_on_spare_pair(&engine.production, AllowedHistory::Any, input);
@@ -58,5 +87,29 @@ impl RequestReplay<'_> {
         self.remove_job_effects(&view, &mut execution).await?;
         let is_refused = execution.caveats.contains(&Caveat::Unequal(InconclusiveReason::State));
         Ok((!is_refused).then(|| engine.context.comparator.list_side_differences(&execution.round)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_field_depends_on_a_column_unless_it_also_differs_without_it() {
+        for (field_with_column, expected) in [("order", false), ("price", true)] {
+            let unchanged_count = Cell::new(0);
+            let list_differences = async |is_set: bool| {
+                unchanged_count.update(|count| count + usize::from(!is_set));
+                let field = match is_set {
+                    true => Some(field_with_column),
+                    false => (unchanged_count.get() == 5).then_some("order"),
+                };
+                Ok(Some(field.into_iter().map(String::from).collect()))
+            };
+            let actual = depends_on_column(&mut BTreeSet::new(), list_differences).await.unwrap();
+            assert_eq!(actual, Some(expected), "{field_with_column}");
+        }
     }
 }
