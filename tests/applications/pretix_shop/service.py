@@ -90,7 +90,7 @@ def start_pretix(host: Host, seed: int, request_count: int) -> Service:
     server_command = [*PYTHON_COMMAND, "gunicorn", "pretix.wsgi", "--preload"]
     server_command += ["--no-control-socket", f"--bind={format_address(port)}"]
     worker_command = [*PYTHON_COMMAND, "celery", "--app=pretix.celery_app", "worker"]
-    worker_command += ["--loglevel=info", "--without-heartbeat"]
+    worker_command += ["--loglevel=info"]
     host.start("pretix-worker", *worker_command, "--concurrency=3", environment=environment)
     host.start("pretix", *server_command, "--workers=3", port=port, environment=environment)
 
