@@ -86,3 +86,23 @@ These are three runs of 66db8a1 on the same hardware, with default settings and 
 | `orders` | 10 s and 40 s | 197; 212; 180 | 25; 21; 23 | 38% to 44% |
 | `delivery` | 10 s and 40 s | 1.7; 1.5; 1.4 | 840; 1,160; 902 | 3% |
 
+
+## Why `delivery` is slow
+
+Six runs on 32 otherwise idle cores, alternating 6882c79c and be5a0755 (the stricter idle check), with `--workloads delivery --rate 200 --seconds 15 --timeout 80`:
+
+| | 6882c79c | be5a0755 |
+|---|---|---|
+| Correct verdicts/s | 1.9; 1.0; 1.2 | 1.1; 1.8; 0.8 |
+| CPU ratio | 490; 1,017; 829 | 881; 446; 1,705 |
+
+I guessed that early requests starve, and that many later ones had been decided but not committed. That was wrong: only 120 to 220 of 3,000 requests had been decided. The run chose two
+partitions, and they made 60 to 116 observations of jobs, although the service has two shapes of job. A trace of another run's first 10 requests had 875 of 962 timer steps in 24 exact
+windows. Three processes poll an outbox every 0.2 s, so such a window has 26 to 81 steps, each with a transaction and an idle check on both sides. Every route needs two exact windows,
+and every suspicion at least 16.
+
+| Option | Why it was not built |
+|---|---|
+| Lengthen the steps while nothing happens | Each step finishes one link of a chain of timers, so a retry loop of many short sleeps would end after the window. That checks less. |
+| Jump over the timers of known pollers, and visit only the others | The tracer knows a deadline's thread, but an event loop has one timer for everything. It would help threaded services such as this one, and is the next thing to try. |
+| Share the routes' timings and the jobs' shapes between partitions and runs | It needs a stored format, as the noise profile does. Without it, further partitions repeat these costs. |
