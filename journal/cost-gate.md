@@ -18,6 +18,10 @@ The confirmation needs the candidate's least value above the control's greatest.
 for n executions. An increase in every pair alone would give only 2⁻ⁿ for a cost with a long tail. The price is five more pairs of processes, once for each
 route that has an increase, and they are those that confirm mismatches.
 
+A spare pair lacks the session's memory. The session was first repeated only if the control's status changed, so an empty cart hid a query for each item (CLOCKED-1). Now a confirmation that
+fails is made again with the session's earlier requests. One repetition of the session would measure a cold cache, and repeating only the request would measure a consumed cart, so the
+whole session runs three times on each pair, and the first does not count. For CPU time that needs a control whose result has changed, so chance alone starts no further processes.
+
 ## Where to count
 
 - **Statements** are normalized in the extension, so no value reaches the worker, and the counts are in the branch's shared memory, which costs no round trip.

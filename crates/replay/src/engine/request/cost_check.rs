@@ -45,26 +45,72 @@ impl RequestReplay<'_> {
         metric: CostMetric,
         first: &Outcome,
     ) -> Result<Option<ConfirmedIncrease>, ReplayError> {
-        let (profile, mut executions) = (&self.engine.costs, Vec::new());
+        let measure = async |allowed| self.measure_on_spare_pair(metric, first, allowed).await;
+        let (mut last, mut values) = self.measure_on_pairs(metric, first, measure).await?;
+        if values.is_none() && self.may_need_session(metric, first, &last).await? {
+            let measure = async |allowed| self.measure_with_history(first, allowed).await;
+            (last, values) = Box::pin(self.measure_on_pairs(metric, first, measure)).await?;
+        }
+        let (context, profile) = (&self.engine.context, self.engine.costs.borrow());
+        let scrub_statement =
+            |(text, values)| (context.scrub_output(Side::Candidate, text), values);
+        Ok(values.map(|values| ConfirmedIncrease {
+            request_id: self.subject.production.capture.header.id,
+            values,
+            statement: profile.find_largest_increase(metric, &last).map(scrub_statement),
+        }))
+    }
+
+    /// Calls `measure` for each pair of a confirmation. Returns the last execution, and its values if all
+    /// executions have the increase.
+    async fn measure_on_pairs(
+        &self,
+        metric: CostMetric,
+        first: &Outcome,
+        measure: impl AsyncFn(AllowedHistory) -> Result<Vec<Execution>, ReplayError>,
+    ) -> Result<(Execution, Option<[u64; 2]>), ReplayError> {
+        let (profile, mut executions, mut last_values) = (&self.engine.costs, Vec::new(), None);
         let further_pairs = [AllowedHistory::OtherRequests; FURTHER_PAIR_COUNT];
-        let mut values = Vec::new();
         for allowed in [AllowedHistory::Any].into_iter().chain(further_pairs) {
-            executions.extend(self.measure_on_spare_pair(metric, first, allowed).await?);
+            executions.extend(measure(allowed).await?);
             let all_executions = [&first.execution].into_iter().chain(&executions);
             // A side without a value has no increase.
             let get_values = |it| profile.borrow().get_values(metric, it).unwrap_or_default();
-            values = all_executions.map(get_values).collect();
-            if !is_consistent_increase(metric, &values) {
-                return Ok(None);
+            let values = Vec::from_iter(all_executions.map(get_values));
+            last_values =
+                values.last().copied().filter(|_| is_consistent_increase(metric, &values));
+            if last_values.is_none() {
+                break;
             }
         }
-        let scrub_statement =
-            |(text, values)| (self.engine.context.scrub_output(Side::Candidate, text), values);
-        Ok(executions.last().zip(values.pop()).map(|(last, values)| ConfirmedIncrease {
-            request_id: self.subject.production.capture.header.id,
-            values,
-            statement: profile.borrow().find_largest_increase(metric, last).map(scrub_statement),
-        }))
+        Ok((executions.pop().expect("each pair has an execution"), last_values))
+    }
+
+    /// Whether `other` may lack the increase of `first` because its pair lacks the session's earlier requests.
+    async fn may_need_session(
+        &self,
+        metric: CostMetric,
+        first: &Outcome,
+        other: &Execution,
+    ) -> Result<bool, ReplayError> {
+        let comparator = &self.engine.context.comparator;
+        // An inexact metric also has increases by chance.
+        let is_unexplained = metric.is_exact()
+            || !comparator.is_control_repeated(&other.round, &first.execution.round);
+        Ok(is_unexplained && !self.engine.fetch_earlier_requests(self.subject).await?.is_empty())
+    }
+
+    /// Like [`Self::measure_on_spare_pair`], but each execution follows the session's earlier requests.
+    async fn measure_with_history(
+        &self,
+        first: &Outcome,
+        allowed: AllowedHistory,
+    ) -> Result<Vec<Execution>, ReplayError> {
+        let count = MEASUREMENTS_PER_PAIR + 1;
+        let mut executions = self.repeat_with_history((&first.view, 0), allowed, count).await?;
+        let mut profile = self.engine.costs.borrow_mut();
+        executions.iter().for_each(|execution| profile.learn_background_statements(execution));
+        Ok(executions.split_off(1))
     }
 
     /// Returns the measured executions of one pair with the `allowed` history.

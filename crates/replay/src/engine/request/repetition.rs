@@ -169,22 +169,37 @@ impl RequestReplay<'_> {
         input_id: u64,
         allowed: AllowedHistory,
     ) -> Result<Execution, ReplayError> {
+        Ok(self.repeat_with_history((view, input_id), allowed, 1).await?.remove(0))
+    }
+
+    /// Like [`Self::execute_with_history`], but repeats the session `repetition_count` times on the same processes.
+    pub(super) async fn repeat_with_history(
+        &self,
+        (view, input_id): (&View, u64),
+        allowed: AllowedHistory,
+        repetition_count: usize,
+    ) -> Result<Vec<Execution>, ReplayError> {
         let (engine, subject) = (self.engine, self.subject);
         let requests = engine.fetch_earlier_requests(subject).await?;
-        let session = RefCell::new(self.session.borrow().create_for_repetition());
         let (owner, needs_restart) =
             ((subject.request.session, view.time), allowed != AllowedHistory::Any);
         let (pair, guard) =
             engine.pool.lock_session_pair(&engine.production, owner, needs_restart).await?;
-        engine.repeat_requests((&requests, subject.get_end()), &session, Some(pair)).await?;
-        session.borrow_mut().use_derived_values(&subject.production);
-        let prepared = self.prepare_in_session(&session);
-        let replay = prepared.as_ref().unwrap_or(self);
-        let mut execution = pair.execute(replay.build_input(view, input_id)).await?;
+        let mut executions = Vec::with_capacity(repetition_count);
+        for _ in 0..repetition_count {
+            let session = RefCell::new(self.session.borrow().create_for_repetition());
+            engine.repeat_requests((&requests, subject.get_end()), &session, Some(pair)).await?;
+            session.borrow_mut().use_derived_values(&subject.production);
+            let prepared = self.prepare_in_session(&session);
+            let replay = prepared.as_ref().unwrap_or(self);
+            executions.push(pair.execute(replay.build_input(view, input_id)).await?);
+        }
         drop(guard);
-        execution.round.input_id = input_id;
-        self.remove_job_effects(view, &mut execution).await?;
-        Ok(execution)
+        for execution in &mut executions {
+            execution.round.input_id = input_id;
+            self.remove_job_effects(view, execution).await?;
+        }
+        Ok(executions)
     }
 
     /// Returns this request as a part of `session`, which is a repetition of its own.
