@@ -42,6 +42,17 @@ Redis has no hold for one command. `CLIENT PAUSE WRITE` gives one: both requests
 - **Every route that changes rows can then be checked.** In the short accuracy test, the unchanged candidate had 2 of 2 pairs of one route skipped, and
   4 of 4 of another in one run. So skipped pairs fail the gate only if no such route was checked.
 
+## Pending checks at a failover
+
+They are lost (RACE-2). The next owner checks the first pair of each class at once, so a race passes only on a route without two further requests, as near the end of a range. No option below is built or measured.
+
+| Option | Objection |
+|---|---|
+| Fail the gate for a planned check without a result | It failed correct candidates, and was removed. |
+| Keep the cursor before the newer request of each pending check | Verdicts, and the partitions that wait for them, would wait for every check. The older request is committed by then. A check that crashes its environment would stop the partition. |
+| Replay from the oldest pending check, and discard the repeated verdicts | It lengthens each failover, and the repeated requests would add their differences a second time. |
+| Commit the pending pairs with the summary, and let the next owner check them | The most promising. It needs an engine on states before the cursor, since newer rows would make the checks skip, which can fail the gate. |
+
 ## Cost
 
 A check without a suspicion is two or three trials of two requests, and up to five if their order matters. A class of pairs gets
