@@ -49,8 +49,33 @@ A write to a table that a poller reads keeps its jumps, so that the job runs on 
 ## Sessions continue while verdicts wait
 
 A request is decided at once, and its session is released. Its task keeps a copy of the session's memory until the window has passed. A suspect executes on that
-copy, and only a further effect gives it a new verdict, which writes nothing to shared state. The alternative, holding the session, would stop every session that has two
+copy, and only a further effect gives it a new verdict, which adds that effect to the session. The alternative, holding the session, would stop every session that has two
 requests within 5 s.
+
+## Late writes in a session's patch
+
+At first a revised verdict left nothing behind, so a column that only the candidate's late write sets was missing from its session (CLOCKED-5).
+
+| Option | Result |
+|---|---|
+| Replace the first execution's writes with the revision's | Not built. The revision has other random values than the serving processes remember, and later differences build on the first ones. |
+| Keep the session's next request from its serving pair until the revision ends | Not built. The revision can wait for an earlier request that needs the same pair. |
+| **Add only the further effects, and let later requests wait for earlier suspects after their first execution** | Chosen. A request whose session has changed meanwhile is executed again. The differences join the attachment of the revised verdict. |
+
+Reads after that verdict went from 0 of 10 matches to 10, those right after the write from 0 of 3 to 3, and those after a failover from 0 of 6 to 6. With Redis, 2 of 2 had been `state`.
+
+The script for the second case showed another bug, which needs no revision. A request's net change of a row took effect with its first commit, so a session that polled for a late write saw the
+candidate's column before the write, and 3 of 3 reads were mismatches. Each late transaction now has its own date. The net change is kept if the split would show a write as
+missing that the candidate only makes at another time.
+
+Not covered: a Redis key still has its late value from the response on, so a read in between is `state`. By the code, a read that production served after the write, but less than the timer's delay
+after the response, runs before the timer on the serving pair, and lacks the write unless the gap after it fires that timer.
+
+## The end of a run
+
+The timers that are pending after the last request were compared by shape, so a job that billed a hundred times the usage passed the gate if it first ran then (TIMELINE-10). The effects of each shape are now
+paired by value. No request can be repeated to show their noise, so a difference starts two new pairs, whose controls show it. The serving control is no sample for that, since
+what its requests left in memory would pass for noise. A side that merely has more effects of a shape is not blamed. Known jobs stay exempt, because their phases differ.
 
 ## Order
 

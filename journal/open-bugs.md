@@ -17,12 +17,11 @@ An empty cell means that no test shows what is open.
 |---|---|---|
 | CLOCKED-9, in part | A rare wrong value in an added column can match if only a range, a join or a sum selects its row, and its table has over 16 shared rows. Only a sample of matches gets the newest 1,024. |  |
 | SERIAL-2 | A reference to the wrong new row matches if only some rounds have it, because the control varies in that field with the sequence. | `an_intermittent_wrong_reference_to_a_sequences_keys_does_not_match` |
-| CLOCKED-1 | `measure_on_spare_pair` repeats a session only if the control's status changes, so an increase in cost that needs the session's memory is not confirmed. | `verdicts/cost_of_session_in_memory_passes_gate.py` |
 | TIMELINE-1, in part | Exact windows and jumps (`replay/src/engine/timeline.rs`) move the monotonic clock ahead of the captures and empty a short-lived cache, so a regression that needs one shows only between them. `shadowtee test` and `shadowtee replay` use only exact windows. |  |
 | TIMELINE-2, in part | A late write that both sides make and production did not is found only for a row that the request refers to. |  |
 | TIMELINE-6, in part | Another writer's update is claimed as the control's counterpart. `is_contradicted` (`replay/src/engine/commits.rs`) refuses that for words, booleans, nulls and numbers of up to 9 digits in kept columns, but not for times, free text or masked columns. |  |
 | TIMELINE-7, in part | By the code, a late statement that finds no row on a later request's branch is checked only at its 1st, 16th, 256th unexplained execution and so on, and never if a poller uses the same statement. |  |
-| TIMELINE-10 | By the code, the timers that are drained at a run's end are compared by the kind of their effects, not by value. |  |
+| TIMELINE-10, in part | By the code, the timers that are drained at a run's end are not compared for a known job, and only by the kind of their effects if the last requests' windows were abandoned (`replay/src/engine/pool/drain.rs`). |  |
 | TIMELINE-9, in part | In the short accuracy test, every same-route pair of `DELETE /selections/{selection}`, and once of `POST /carts/{cart_id}/lines`, was skipped. The cause is unknown; a guess is two guest sessions' patches of one row. A skipped route is listed as untested, and fails the gate only if no route that changes rows was checked. Both requests get one session's Redis keys, and sessions in memory are not rebuilt. |  |
 | RELAY-7, in part | Without `source_url` or `topics`, the Kafka sink knows neither production's topics nor their partitions, so a client can drop a message before it is compared. Such a sink is not refused, because existing configurations have one. | `stores/kafka_unknown_partition_matches.py` |
 | RELAY-2, in part | A blocking pop, `SPOP`, `LMPOP`, `ZMPOP`, `LMOVE`, `RPOPLPUSH` or `XAUTOCLAIM` on a key that the Redis copy lacks is no write. Production's Redis is not followed. | `a_move_from_a_missing_key_is_a_write` |
@@ -33,8 +32,7 @@ An empty cell means that no test shows what is open.
 | AUDIT-6, in part | After a change that the migrated schema refuses, as for a rename or a `CHECK`, the requests that use its table run on the snapshot, and all requests if the migration adds a trigger. A regression in a read that needs production's later rows can then match, as it can without a change log, where other sessions' inserts, counters and times are not shared. |  |
 | AUDIT-5, in part | A reader with a fallback for `NULL` in an added column waits for other partitions only after one wrong value has been a mismatch on its route (`RowDependence::may_depend`). A rare wrong value that is read before its writer's commit can match. |  |
 | RACE-1, in part | The race check samples pairs in one partition. On a route with under 243 pairs, a race without a timer, call, statement or Redis write in its window must occur in a fifth of simultaneous overlaps. |  |
-| RACE-2 | A failover loses the pending race checks. The gate does not notice. |  |
-| TABLE-9 | A wrong late Kafka message that shares no value with its request had no provable owner. Executors should give it one. Its script passed in 3 of 3 runs, and is still listed as a possible failure. | `stores/unlinked_late_kafka_message_matches.py` |
+| RACE-2 | A failover loses the pending race checks, so a race passes the gate on a route without two further requests ([the options](race-check.md#pending-checks-at-a-failover)). | `failover/failover_loses_race_check.py` |
 | M10, in part | A choice that is fixed for less than about a fifth of the requests can be missed. That share is estimated from the threshold, not measured. Requests before a finding stay matches. |  |
 | VALUE-2, in part | A code from too few values that is not padded with zeros shows only after 22 repeats. |  |
 | REVIEW-12 = M9 = VALUE-1, in part | A wrong constant between random parts of varying length can match once the field's noise is known. | `a_wrong_constant_between_parts_of_varying_length_is_found_without_sampling` |
@@ -92,10 +90,9 @@ An empty cell means that no test shows what is open.
 | REVIEW-13 | A value in the candidate's memory that another session's request invalidates made 48 of 50 reads `not_reproduced`. Overlapping requests commit in another order than they respond, and the search for a state fills the caches of spare pairs ([the clock](capture-clock.md#order)). | `concurrency/added_cache_fails_gate_under_concurrency.py` |
 | TIMELINE-8, in part | A sum of an added column over rows whose writer was not copied or was evicted (above 32,768 rows) can be a mismatch, and so can a counter there that two partitions change at once. A keyed read of such a row is `not_reproduced`. |  |
 | PATCH-1, in part | A request that uses the table of a refused change runs on the snapshot, so its reads of other sessions' later inserts get no conclusive verdict. A required column is still refused if it has a domain, or is a date or UUID that never had a default. |  |
-| CLOCKED-5 | The late write that first shows a route to have any never enters its session's patch, since `decide` returns before `record_writes` for a revision. The session's later requests may also have run already. Reads of it are mismatches, which breaks P4. | `background/session_lacks_revised_late_write.py` |
+| CLOCKED-5, in part | By the code, a read can lack its route's first late write if it follows that write by less than the request's latency, since it then precedes the timer on the serving pair ([the clock](capture-clock.md#late-writes-in-a-sessions-patch)). |  |
 | CLOCKED-6, in part | `export` does not add the sessions that wrote an added column or table. A correct read of it is `not_reproduced` in `shadowtee test`, which then fails. |  |
 | SAMPLE-1 | A list of random rows was `not_reproduced` in 2 of 180 simulated requests, when the sides differed in another field in each round. Many such requests are `nondeterministic`. |  |
-| PATCH-4 | A correct cache with a monotonic expiry can be `not_reproduced` after another writer's change, if a call shows it. The script passed once since long pauses pass on the serving pair, and is still listed as a possible failure. | `replay/expiring_cache_fails_gate.py` |
 | REVIEW-14, in part | A duration that covers only a part of the sides' difference in speed needs a `generated` rule. |  |
 | ISSUER-4, RESTORE-4, in part | Calls to a stub that the candidate batches or samples are a mismatch unless the stub has `telemetry = true`, which their scripts now set. |  |
 | REDIS-1 | A value that only the candidate caches in Redis is a mismatch once a request of another partition has invalidated it. | `stores/redis_invalidation_in_other_partition.py` |

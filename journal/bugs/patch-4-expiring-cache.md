@@ -5,6 +5,6 @@
   `not_reproduced`.
 - **Cause:** A lane executes requests closer together than production did, and the monotonic clock stays real. Since the fix
   of AUDIT-7, a restart does not clear an outdated value in a call.
-- **Fix:** None. The fix of AUDIT-7 stays, because a release that charges outdated prices is worse, and this candidate does
-  so too within its 4 s.
-- **Test:** the expected failure `tests/cases/replay/expiring_cache_fails_gate.py`
+- **Fix:** The serving pair's monotonic clock [follows the captures](../capture-clock.md), long pauses included, so the cache
+  expires as it would in production. An outdated price within those 4 s remains a difference.
+- **Test:** `tests/cases/replay/expiring_cache_fails_gate.py`

@@ -57,7 +57,8 @@ pub use profile::SharedProfile;
 pub use race::{ExcusedFields, RaceAnalysis, Trial};
 pub use reexecution::{Caveat, Measuring, Reexecution};
 pub use round::{
-    OTHER_PATH_DISTANCE, OTHER_STATUS_DISTANCE, Round, RowAgreement, SessionIdentifiers,
+    EffectSelection, OTHER_PATH_DISTANCE, OTHER_STATUS_DISTANCE, Round, RowAgreement,
+    SessionIdentifiers,
 };
 pub use rules::{escape_pattern, matches_pattern, rule_applies};
 pub use timestamp::to_unix_seconds;

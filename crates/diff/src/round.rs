@@ -10,7 +10,9 @@ use crate::channel::RowDifference;
 use crate::comparator::Comparator;
 use crate::deviation::Deviation;
 use crate::identifier::{KeyMap, SessionState, learn_identifiers, mark_coincidences};
-use crate::input::{CallAnswer, Observation, Production, format_route, get_status, is_safe_method};
+use crate::input::{
+    CallAnswer, Effect, Observation, Production, format_route, get_status, is_safe_method,
+};
 use crate::pair::{Findings, Pair, Relation, TimeTolerance};
 use crate::profile::{Inputs, Noise, ReuseCheck};
 use crate::scope::{Notes, Scope};
@@ -52,6 +54,44 @@ pub struct Round {
     pub has_full_wait: bool,
     /// Whether the clock ran from the start.
     pub has_running_clock: bool,
+}
+
+/// Some or all of the effects of a [`Round`].
+#[derive(Clone, Debug)]
+pub enum EffectSelection {
+    /// Every effect of both sides.
+    All,
+    /// The effects with these indexes, indexed by side.
+    Indexes([Vec<usize>; 2]),
+}
+
+impl EffectSelection {
+    /// Whether it has the effect of `side` at `index`.
+    pub fn contains(&self, side: Side, index: usize) -> bool {
+        match self {
+            Self::All => true,
+            Self::Indexes(indexes) => indexes[side as usize].contains(&index),
+        }
+    }
+
+    /// Iterates over the selected effects of `side` in `round`.
+    pub fn list_effects<'r>(
+        &self,
+        round: &'r Round,
+        side: Side,
+    ) -> impl Iterator<Item = &'r Effect> {
+        let effects = round.get_observation(side).effects.iter().enumerate();
+        effects.filter(move |it| self.contains(side, it.0)).map(|it| it.1)
+    }
+
+    /// Iterates over their row changes, in commit order.
+    pub fn list_rows<'r>(
+        &self,
+        round: &'r Round,
+        side: Side,
+    ) -> impl Iterator<Item = &'r RowChange> {
+        self.list_effects(round, side).flat_map(Effect::as_rows)
+    }
 }
 
 /// The deviations of a round that the profile does not explain.
@@ -97,6 +137,14 @@ impl Round {
         [&self.candidate, &self.control].into_iter()
     }
 
+    /// Returns what `side` did.
+    pub fn get_observation(&self, side: Side) -> &Observation {
+        match side {
+            Side::Candidate => &self.candidate,
+            Side::Control => &self.control,
+        }
+    }
+
     /// Whether the control wrote a row.
     pub fn has_control_rows(&self) -> bool {
         self.control.list_rows().next().is_some()
@@ -128,11 +176,7 @@ impl Round {
     }
 
     fn compare_with_production(&self, scope: &Scope, side: Side) -> Findings {
-        let actual = match side {
-            Side::Candidate => &self.candidate,
-            Side::Control => &self.control,
-        };
-        let production = &self.production;
+        let (production, actual) = (&self.production, self.get_observation(side));
         let mut pair = self.create_pair(scope, Relation::Production(production, side));
         pair.compare_responses(&production.capture.exchange.outcome, &actual.outcome);
         pair.compare_calls(production.get_calls(), production.get_calls_of(&actual.effects));
@@ -373,16 +417,23 @@ impl Comparator {
         })
     }
 
-    /// Returns the rows that the candidate left differently from the control in `round`. `keys` are those
-    /// of [`RowAgreement::keys`].
+    /// Returns the rows that the candidate left differently from the control in the `effects` of `round`. `keys` are
+    /// those of [`RowAgreement::keys`].
     pub fn list_row_differences(
         &self,
         round: &Round,
+        effects: &EffectSelection,
         keys: &[(String, String)],
     ) -> Vec<RowDifference> {
         self.use_scope(round, |scope| {
             let mut pair = round.create_pair(scope, Relation::Sides);
-            pair.list_row_differences(round.control.list_rows(), round.candidate.list_rows(), keys)
+            // The selected effects may refer to the keys that the others have generated.
+            if !matches!(effects, EffectSelection::All) {
+                pair.compare_rows(round.control.list_rows(), round.candidate.list_rows());
+            }
+            let [control, candidate] =
+                [Side::Control, Side::Candidate].map(|side| effects.list_rows(round, side));
+            pair.list_row_differences(control, candidate, keys)
         })
     }
 }

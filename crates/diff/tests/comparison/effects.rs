@@ -1,7 +1,7 @@
 //! Effects whose request is unknown, production's logged rows, and the patches of a session.
 
 use shadowtee_capture::RowChange;
-use shadowtee_diff::{Effect, KeyMap, Repetition, Round, RowDifference};
+use shadowtee_diff::{Effect, EffectSelection, KeyMap, Repetition, Round, RowDifference};
 
 use crate::support::*;
 
@@ -42,7 +42,7 @@ fn list_patches(control: &[Change], candidate: &[Change]) -> Vec<String> {
         }
     };
     let keys = to_keys(&[("7", "1000000001")]);
-    let differences = session.comparator.list_row_differences(&round, &keys);
+    let differences = session.comparator.list_row_differences(&round, &EffectSelection::All, &keys);
     differences.into_iter().flat_map(format_difference).collect()
 }
 

@@ -4,6 +4,7 @@
 //! and other partitions can read the shared ones.
 
 use std::cell::LazyCell;
+use std::iter::repeat;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,18 +12,22 @@ use serde::{Deserialize, Serialize};
 use shadowtee_capture::{
     GenerationId, RecordHeader, RowChange, RowOperation, TableSchema, Timestamp,
 };
-use shadowtee_diff::{Comparator, Round, RowDifference};
+use shadowtee_diff::{Comparator, EffectSelection, RowDifference};
 use shadowtee_state::{ChangeHistory, State};
+use shadowtee_verdict::Side;
 use tokio::time::{Instant, sleep};
 
 use super::commits::Counterparts;
 use super::own_identifiers::list_generated_values;
+use super::pair::Execution;
 use super::patch::{Position, get_change, split_difference};
 use crate::ReplayError;
 use crate::context::RunContext;
 use crate::run_log::retry_call;
 
 const FORMAT_VERSION: u8 = 1;
+/// More late transactions of one request take effect together.
+const MAX_LATE_PART_COUNT: usize = 16;
 const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// When a difference took effect, in terms that do not depend on a generation.
@@ -49,8 +54,8 @@ pub(super) struct DatedDifference {
 
 /// What is committed with a verdict, from the first difference of its session on.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Attachment {
-    pub differences: Vec<DatedDifference>,
+pub(crate) struct Attachment {
+    pub(super) differences: Vec<DatedDifference>,
     /// The session's values after the request.
     pub sequence_offset: u64,
     pub is_incomplete: bool,
@@ -74,20 +79,90 @@ impl Date {
     }
 }
 
-/// Returns what the candidate wrote differently from the control in `round`, which ran on `state`. Other sessions
-/// see a column that the candidate has added, and the rest only if the request `has_passed`.
+/// Splits the `effects` of `execution` into those before the response's first timer, and each later transaction.
+fn split_effects(execution: &Execution, effects: &EffectSelection) -> Vec<EffectSelection> {
+    let [candidate, control] = [Side::Candidate, Side::Control].map(|side| {
+        let all = execution.round.get_observation(side).effects.iter().enumerate();
+        let transactions =
+            all.filter(|it| effects.contains(side, it.0) && !it.1.as_rows().is_empty());
+        transactions
+            .map(|it| it.0)
+            .partition::<Vec<_>, _>(|&index| execution.is_late_effect(side, index))
+    });
+    let (late, prompt) = ([candidate.0, control.0], [candidate.1, control.1]);
+    let mut parts = vec![prompt];
+    match late[0].len() == late[1].len() && late[0].len() <= MAX_LATE_PART_COUNT {
+        true => parts.extend(late[0].iter().zip(&late[1]).map(|it| [vec![*it.0], vec![*it.1]])),
+        false => parts.push(late),
+    }
+    parts.into_iter().map(EffectSelection::Indexes).collect()
+}
+
+/// Returns the differences of each part of `effects` that later requests can see without the further ones.
+fn compare_parts(
+    comparator: &Comparator,
+    (execution, effects): (&Execution, &EffectSelection),
+    keys: &[(String, String)],
+) -> Vec<(EffectSelection, Vec<RowDifference>)> {
+    let compare = |part| {
+        let differences = comparator.list_row_differences(&execution.round, &part, keys);
+        (part, differences)
+    };
+    let whole = vec![compare(effects.clone())];
+    let parts = if whole[0].1.is_empty() { Vec::new() } else { split_effects(execution, effects) };
+    if parts.len() < 2 {
+        return whole;
+    }
+    let parts = Vec::from_iter(parts.into_iter().map(compare));
+    // A write that the candidate makes in another part than the control is no difference.
+    let [missing_in_parts, missing_in_whole] = [&parts, &whole].map(|parts| {
+        let differences = parts.iter().flat_map(|part| &part.1);
+        differences.filter(|it| matches!(it, RowDifference::Missing(_))).count()
+    });
+    if missing_in_parts > missing_in_whole { whole } else { parts }
+}
+
+/// Returns production's transaction with which a difference of `table` in the `effects` of `execution` takes effect.
+fn find_commit(
+    (execution, effects): (&Execution, &EffectSelection),
+    table: &TableSchema,
+    counterparts: &Counterparts,
+) -> Option<State> {
+    let writes_table = |pair: &&(usize, State)| {
+        let mut rows = execution.round.control.effects[pair.0].as_rows().iter();
+        effects.contains(Side::Control, pair.0) && rows.any(|row| row.table.name == table.name)
+    };
+    counterparts.pairs.iter().find(writes_table).map(|pair| pair.1).or_else(|| match effects {
+        // It must not precede the differences of earlier effects.
+        EffectSelection::Indexes([candidate, control])
+            if candidate.iter().all(|&index| execution.is_late_effect(Side::Candidate, index))
+                && control.iter().all(|&index| execution.is_late_effect(Side::Control, index)) =>
+        {
+            let pairs = counterparts.pairs.iter();
+            pairs.filter(|it| control.last().is_none_or(|&last| it.0 <= last)).map(|it| it.1).max()
+        }
+        _ => counterparts.own.indexes.first().copied(),
+    })
+}
+
+/// Returns what the candidate wrote differently from the control in the `effects` of `execution`, which ran on `state`.
+/// Other sessions see a column that the candidate has added, and the rest only if the request `has_passed`.
 pub(super) fn list_differences(
     comparator: &Comparator,
     history: &ChangeHistory,
-    (round, state): (&Round, State),
+    (execution, effects, state): (&Execution, &EffectSelection, State),
     counterparts: &Counterparts,
     has_passed: bool,
 ) -> Vec<(Position, DatedDifference)> {
+    let round = &execution.round;
     let (capture, mut differences) = (&round.production.capture, Vec::new());
     let response = capture.header.timestamp;
     let get_timestamp = |index| Some(history.get_transaction(index)?.timestamp);
     let generated_values = LazyCell::new(|| list_generated_values(history, round, counterparts));
-    for mut difference in comparator.list_row_differences(round, &counterparts.keys) {
+    let mut parts = compare_parts(comparator, (execution, effects), &counterparts.keys);
+    for (effects, mut difference) in
+        parts.iter_mut().flat_map(|(effects, found)| repeat(&*effects).zip(found.drain(..)))
+    {
         // The candidate's own row may refer to another by a value that is not that row's key.
         if let RowDifference::Extra(change) = &mut difference {
             for value in change.new_values.iter_mut().flatten() {
@@ -95,12 +170,7 @@ pub(super) fn list_differences(
                 pair.inspect(|pair| value.clone_from(&pair.1));
             }
         }
-        let table = &get_change(&difference).table;
-        let writes_table = |pair: &&(usize, State)| {
-            round.control.effects[pair.0].as_rows().iter().any(|row| row.table.name == table.name)
-        };
-        let index = counterparts.pairs.iter().find(writes_table).map(|pair| pair.1);
-        let index = index.or(counterparts.own.indexes.first().copied());
+        let index = find_commit((execution, effects), &get_change(&difference).table, counterparts);
         let (position, date) = match index.zip(index.and_then(get_timestamp)) {
             Some((index, timestamp)) => {
                 (Position { state: index + 1, ..Position::default() }, Date::Commit(timestamp))
@@ -139,6 +209,15 @@ pub(super) fn is_expressible(difference: &RowDifference) -> bool {
 }
 
 impl Attachment {
+    /// Returns one with the contents of both. `later` was taken for the same request.
+    pub fn merge(mut self, later: Self) -> Self {
+        self.differences.extend(later.differences);
+        self.diverged_tables.extend(later.diverged_tables);
+        self.sequence_offset = self.sequence_offset.max(later.sequence_offset);
+        self.is_incomplete |= later.is_incomplete;
+        self
+    }
+
     /// The candidate may have written a secret of its environment to a row, so the result is encrypted.
     pub fn encode(&self, context: &RunContext) -> Vec<u8> {
         let bytes = postcard::to_stdvec(&(FORMAT_VERSION, self)).expect("a Vec takes every write");

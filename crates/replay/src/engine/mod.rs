@@ -57,6 +57,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use self::commits::UpdatedColumns;
 use self::costs::CostProfile;
 use self::difference_feed::DifferenceFeed;
+pub(crate) use self::differences::Attachment;
 pub(crate) use self::fallback::Fallback;
 use self::fallback::{Fallbacks, StateSource, start_pool};
 use self::jobs::JobProfile;
@@ -101,6 +102,8 @@ pub(crate) struct Engine {
     read_tables: RefCell<HashMap<RouteKey, Vec<TableId>>>,
     /// Those first requests, which show whether their routes patch rows.
     first_requests: PendingRequests,
+    /// The requests that are executed again since they may have a late effect.
+    suspects: PendingRequests,
     /// Whether a session's earlier requests have been seen to matter to a process.
     has_sessions_in_memory: Cell<bool>,
     keys: Rc<KeyLog>,
@@ -159,6 +162,7 @@ impl Engine {
             updated_columns: RefCell::default(),
             read_tables: RefCell::default(),
             first_requests: PendingRequests::default(),
+            suspects: PendingRequests::default(),
             has_sessions_in_memory: Cell::new(false),
             is_over_quota: Cell::new(false),
         })
@@ -259,7 +263,8 @@ impl Engine {
     /// Lets the work happen that the requests until `time`, which are the last ones, have scheduled for later.
     pub async fn drain_timers(&self, time: Timestamp) -> Result<(), ReplayError> {
         for engine in self.list_engines() {
-            engine.pool.drain_timers(time, |shape| engine.jobs.has_shape(shape)).await?;
+            let is_known = |shape| engine.jobs.has_shape(shape);
+            Box::pin(engine.pool.drain_timers(&engine.production, time, is_known)).await?;
         }
         Ok(())
     }

@@ -86,6 +86,11 @@ impl Execution {
         pair_timer_effects(&context.comparator, effects, &mut self.timer_effects, time);
     }
 
+    /// Whether the effect of `side` at `index` followed a timer after the response.
+    pub fn is_late_effect(&self, side: Side, index: usize) -> bool {
+        self.timer_effects[side as usize].iter().any(|it| it.index == index && it.is_late)
+    }
+
     pub fn list_unpaired_shapes(&self) -> HashSet<Shape> {
         self.timer_effects.iter().flatten().filter(|it| !it.is_paired).map(|it| it.shape).collect()
     }
@@ -146,12 +151,13 @@ impl ExecutorPair {
         let mut effects = [candidate.1, control.1];
         let plan = WindowPlan::for_startup(context.run.spec.replay.call_window);
         for (effects, late_effects) in effects.iter_mut().zip(pair.run_timers(time, plan).await?) {
-            effects.extend(late_effects);
+            let mut shapes = HashSet::default();
+            effects.extend(late_effects.into_iter().filter(|it| shapes.insert(compute_shape(it))));
         }
         Ok((pair, effects))
     }
 
-    /// Returns the first effect of each shape that the sides have in a window without a request.
+    /// Returns the effects that the sides have in a window without a request.
     pub async fn run_timers(
         &self,
         time: Timestamp,
@@ -159,15 +165,14 @@ impl ExecutorPair {
     ) -> Result<[Vec<Effect>; 2], ReplayError> {
         let [candidate, control] = self.executors.each_ref().map(|it| it.run_timers(time, plan));
         let mut sides: [_; 2] = futures::try_join!(candidate, control)?.into();
-        let shapes = sides.each_mut().map(|effects| {
-            let mut shapes = HashSet::default();
-            effects.retain(|effect| shapes.insert(compute_shape(effect)));
-            Vec::from_iter(shapes)
-        });
-        for (index, mut missing_shapes) in list_missing_shapes(shapes).into_iter().enumerate() {
+        let shapes = sides
+            .each_ref()
+            .map(|effects| Vec::from_iter(HashSet::from_iter(effects.iter().map(compute_shape))));
+        for (index, missing_shapes) in list_missing_shapes(shapes).into_iter().enumerate() {
             if !missing_shapes.is_empty() {
                 let effects = self.executors[index].run_timers(time, plan).await?.into_iter();
-                sides[index].extend(effects.filter(|it| missing_shapes.remove(&compute_shape(it))));
+                sides[index]
+                    .extend(effects.filter(|it| missing_shapes.contains(&compute_shape(it))));
             }
         }
         Ok(sides)

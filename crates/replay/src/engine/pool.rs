@@ -3,6 +3,7 @@
 //! A service's memory is state, so a session stays on one serving pair, which executes each of its
 //! requests exactly once. Every further execution of a request uses a spare pair.
 
+mod drain;
 mod serving;
 mod sessions;
 
@@ -22,9 +23,7 @@ use super::pair::{Execution, ExecutorPair, PairInput};
 use super::production::ProductionState;
 pub(super) use super::spares::AllowedHistory;
 use super::spares::{SpareLease, SparePairs};
-use super::timer_effects::{Shape, compute_shape};
-use super::unowned::{compare_unowned_effects, count_uncompared_effect, remove_equal_effects};
-use super::window::WindowPlan;
+use super::unowned::{compare_unowned_effects, remove_equal_effects};
 use crate::ReplayError;
 use crate::context::RunContext;
 use crate::subject::Subject;
@@ -115,30 +114,6 @@ impl ExecutorPool {
             let is_stuck = is_blocked && serving.turns.get_idle_time() > MAX_BLOCKED_TIME;
             serving.close_abandoned_windows(call_window, has_requests && !is_stuck);
         }
-    }
-
-    /// Fires the serving pairs' timers after the last request, which ended at `time`, and counts each kind of
-    /// effect that only one side has then, unless a job `is_known` to have it.
-    pub async fn drain_timers(
-        &self,
-        time: Timestamp,
-        is_known: impl Fn(Shape) -> bool,
-    ) -> Result<(), ReplayError> {
-        let plan = WindowPlan::for_jobs(self.context.run.spec.replay.call_window);
-        for serving in &self.serving_pairs {
-            let _turn = serving.turns.wait_for_turn(Default::default(), None).await;
-            let sides = serving.pair.run_timers(time, plan).await?;
-            let shapes = sides.each_ref().map(|it| Vec::from_iter(it.iter().map(compute_shape)));
-            for ((&side, effects), other_shapes) in
-                Side::ALL.iter().zip(&sides).zip(shapes.iter().rev())
-            {
-                let is_unequal = |shape| !other_shapes.contains(&shape) && !is_known(shape);
-                for effect in effects.iter().filter(|it| is_unequal(compute_shape(it))) {
-                    count_uncompared_effect(&self.context, side, effect);
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Waits for a spare pair with the `allowed` history, to execute `subject`.

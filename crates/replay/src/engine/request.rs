@@ -6,6 +6,7 @@ mod failures;
 mod first_execution;
 mod held_verdicts;
 mod late_rows;
+mod late_writes;
 mod lazy_writes;
 mod logged_writes;
 mod race_sample;
@@ -27,6 +28,7 @@ use shadowtee_state::BranchSpec;
 use shadowtee_verdict::{InconclusiveReason, RequestCost, Side, VerdictKind};
 
 pub(crate) use self::late_rows::RowDependence;
+use self::late_writes::{LateShapes, Revision};
 use self::session_rows::LoadedRows;
 use super::Engine;
 use super::alternatives::{has_executed_forgery, prepare_alternative, rank_round};
@@ -57,6 +59,13 @@ struct Outcome {
     distance: usize,
 }
 
+struct Decision {
+    rounds: Reexecution,
+    cost: RequestCost,
+    /// Those of the execution whose writes later requests see.
+    late_shapes: LateShapes,
+}
+
 pub(super) struct RequestReplay<'a> {
     engine: &'a Engine,
     subject: &'a Subject,
@@ -75,8 +84,8 @@ pub(super) struct RequestReplay<'a> {
     window: Cell<WindowPlan>,
     /// The shapes of jobs in which its executions differ between the sides each time.
     own_job_shapes: RefCell<HashSet<Shape>>,
-    /// Whether it has had a verdict, and has left its writes to later requests then.
-    is_revision: bool,
+    /// Set if it has had a verdict. `session` is then a copy from before that.
+    revision: Option<&'a Revision<'a>>,
 }
 
 impl<'a> RequestReplay<'a> {
@@ -108,7 +117,7 @@ impl<'a> RequestReplay<'a> {
             needs_history: Cell::default(),
             has_states,
             own_job_shapes: RefCell::default(),
-            is_revision: false,
+            revision: None,
             window: Cell::new(WindowPlan::create_exact(engine.context.run.spec.replay.call_window)),
         }))
     }
@@ -122,12 +131,13 @@ impl<'a> RequestReplay<'a> {
         execution: Execution,
         has_failed: bool,
         discontinuity: Option<InconclusiveReason>,
-    ) -> Result<(Reexecution, RequestCost), ReplayError> {
+    ) -> Result<Decision, ReplayError> {
         let (comparator, production) = (&self.engine.context.comparator, &self.engine.production);
         self.engine.check_diverged_tables(&execution)?;
 
         let mut view = empty_search.first_view().clone();
 
+        let execution = Box::pin(self.include_late_writes(&view, execution)).await?;
         let execution = Box::pin(self.choose_keys(&view, execution)).await?;
         let execution = Box::pin(self.try_state_before_write(&mut view, execution)).await?;
         let mut execution = Box::pin(self.choose_session_inputs(&view, execution)).await?;
@@ -144,7 +154,7 @@ impl<'a> RequestReplay<'a> {
                 (comparator.profile_version(), empty_search.clone());
             let best = self.search_state(&mut search, view.clone(), execution).await?;
             let best = Box::pin(self.rule_out_key_coincidence(best)).await?;
-            if !self.is_revision {
+            if self.revision.is_none() {
                 self.publish_keys(&best.execution);
             }
             let mut caveats = best.execution.caveats.clone();
@@ -191,25 +201,27 @@ impl<'a> RequestReplay<'a> {
                     continue;
                 }
                 Box::pin(self.check_cleared_columns(&best)).await?;
-                let cost = match self.is_revision {
-                    true => RequestCost::default(),
-                    false => self.check_cost(&best).await?,
+                let cost = match self.revision {
+                    Some(_) => RequestCost::default(),
+                    None => self.check_cost(&best).await?,
                 };
                 rounds.record_failure(comparator);
                 let is_blamed = rounds.get_verdict(comparator) == VerdictKind::Mismatch;
                 if has_failed && !is_blamed {
                     self.engine.context.count_crash(Side::Candidate);
                 }
-                if self.is_revision {
-                    return Ok((rounds, cost));
-                }
                 let has_passed =
                     rounds.is_accepted(comparator) || !is_blamed && rounds.are_sides_equal();
-                let branches = self.build_input(&best.view, 0).branches;
-                self.record_writes(&best, has_passed);
+                let late_shapes = best.execution.list_late_shapes();
                 self.record_diverged_tables(&best, has_passed);
-                self.add_race_sample(&rounds, best, branches);
-                return Ok((rounds, cost));
+                if let Some(revision) = self.revision {
+                    self.record_late_writes(revision, &best, has_passed);
+                } else {
+                    let branches = self.build_input(&best.view, 0).branches;
+                    self.record_writes(&best, has_passed);
+                    self.add_race_sample(&rounds, best, branches);
+                }
+                return Ok(Decision { rounds, cost, late_shapes });
             }
             earlier_rounds = Some(rounds);
             (view, execution, measuring) = (best.view, best.execution, Measuring::Never);

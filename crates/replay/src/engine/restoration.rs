@@ -5,7 +5,7 @@ use shadowtee_capture::Timestamp;
 use shadowtee_verdict::Side;
 
 use super::Engine;
-use super::differences::{fetch_attachments, precedes_differences};
+use super::differences::{Attachment, fetch_attachments, precedes_differences};
 use super::production::RETENTION;
 use crate::ReplayError;
 use crate::intake::RecordedRequest;
@@ -95,13 +95,13 @@ impl Engine {
     }
 
     /// Returns what to commit with the verdict of the request of `session` that ended at `time`.
-    pub fn take_attachment(&self, session: &Session, time: Timestamp) -> Option<Vec<u8>> {
+    pub fn take_attachment(&self, session: &Session, time: Timestamp) -> Option<Attachment> {
         let mut attachment = session.memory.borrow_mut().take_attachment(time);
         let tables = self.fallbacks.unsaved_tables.borrow_mut().remove(&time);
         if let Some((tables, generation)) = tables.zip(self.production.generation.as_ref()) {
             attachment.get_or_insert_default().diverged_tables =
                 tables.into_iter().map(|table| (generation.id, table)).collect();
         }
-        Some(attachment?.encode(&self.context))
+        attachment
     }
 }

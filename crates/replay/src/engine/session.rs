@@ -34,8 +34,8 @@ struct Differences {
     unsaved: Vec<(Timestamp, DatedDifference)>,
     /// Set once it has made a request that the change log did not cover. Those are not in `patch`.
     deferred: Option<Vec<DatedDifference>>,
-    /// Whether the log has some, so that each further verdict says so.
-    is_stored: bool,
+    /// The end of the first request whose verdict has an attachment. Each further verdict has one too.
+    stored_from: Option<Timestamp>,
     is_incomplete: bool,
 }
 
@@ -67,6 +67,8 @@ pub(crate) struct SessionMemory {
     pub(super) used_values: Vec<DerivedValues>,
     /// How many values of each sequence's reserved range its patches may hold.
     pub(super) sequence_offset: u64,
+    /// How many of its requests have added late writes after it had continued.
+    pub(super) revision_count: u64,
     /// When production answered its last write, and the state after that write's commits.
     pub(super) last_write: (Timestamp, State),
     /// The signatures of those of its refused requests for which the likeliest one was wrong.
@@ -131,6 +133,12 @@ impl SessionMemory {
             has_incomplete_recording,
             ..Self::default()
         }
+    }
+
+    /// Records that an earlier request has added late writes, whose keys are below `sequence_offset`.
+    pub(super) fn add_revision(&mut self, sequence_offset: u64) {
+        self.revision_count += 1;
+        self.sequence_offset = self.sequence_offset.max(sequence_offset);
     }
 
     pub(super) fn count_rows(&self) -> usize {
@@ -319,14 +327,17 @@ impl SessionMemory {
         private_rows.retain(|&id| patch.has_row(id));
     }
 
-    /// Returns what to commit with the verdict of the request that ended at `time`.
+    /// Returns what to commit with the verdict of the request that ended at `time`. A further call for that request
+    /// returns only the differences that were added since.
     pub(super) fn take_attachment(&mut self, time: Timestamp) -> Option<Attachment> {
         let own = &mut self.differences;
-        own.is_stored |= own.is_incomplete || !own.unsaved.is_empty();
+        if own.is_incomplete || !own.unsaved.is_empty() {
+            own.stored_from = Some(own.stored_from.map_or(time, |first| first.min(time)));
+        }
         let differences = own.unsaved.extract_if(.., |entry| entry.0 <= time);
         let differences = differences.map(|entry| entry.1).collect();
         let (sequence_offset, is_incomplete) = (self.sequence_offset, own.is_incomplete);
-        own.is_stored.then_some(Attachment {
+        own.stored_from.is_some_and(|first| first <= time).then_some(Attachment {
             differences,
             sequence_offset,
             is_incomplete,
@@ -343,7 +354,7 @@ impl SessionMemory {
         is_imported: impl Fn(&DatedDifference) -> bool,
     ) {
         self.restore_differences(shared, history, attachment.differences, is_imported);
-        self.differences.is_stored = true;
+        self.differences.stored_from = Some(Timestamp::default());
         self.differences.is_incomplete |= attachment.is_incomplete;
         self.sequence_offset = self.sequence_offset.max(attachment.sequence_offset);
         shared.sequence_offset = shared.sequence_offset.max(attachment.sequence_offset);

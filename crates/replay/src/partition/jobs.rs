@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use super::Partition;
 use super::dispatch::Job;
 use crate::ReplayError;
-use crate::engine::{Engine, RequestResult};
+use crate::engine::{Attachment, Engine, RequestResult};
 use crate::generations::select_generation;
 use crate::history::{MAX_LATENCY, fetch_histories};
 use crate::intake::RecordedRequest;
@@ -147,7 +147,10 @@ impl Partition {
             .await?;
         match &mut result {
             Ok(compared) => {
-                compared.attachment = attachment.into_inner().unwrap_or_else(take_attachment)
+                // A revision of the verdict adds differences after the release.
+                let parts = [attachment.into_inner().flatten(), take_attachment()];
+                let attachment = parts.into_iter().flatten().reduce(Attachment::merge);
+                compared.attachment = attachment.map(|it| it.encode(&self.context));
             }
             Err(_) => session.has_gap.set(true),
         }

@@ -100,6 +100,12 @@ impl KeyActivity {
         self.changes.extend(later.changes);
     }
 
+    /// Returns only the changes of the keys that `is_selected` accepts.
+    pub fn select_changes(&self, is_selected: impl Fn(&Key) -> bool) -> Self {
+        let changes = self.changes.iter().filter(|(_, change)| is_selected(&change.key));
+        Self { changes: changes.cloned().collect(), ..Self::default() }
+    }
+
     pub fn has_changes(&self) -> bool {
         !self.changes.is_empty()
     }

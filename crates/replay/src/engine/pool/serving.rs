@@ -51,6 +51,8 @@ pub(super) struct ServingPair {
     pub pair: Rc<ExecutorPair>,
     pub turns: Turns,
     open_windows: RefCell<OpenWindows>,
+    /// Whether requests that have had their windows on a spare pair may still have timers here.
+    has_abandoned_windows: Cell<bool>,
     late_statements: RefCell<LateStatements>,
     /// The time of the captures, in milliseconds, to which its clocks have advanced.
     position_ms: Cell<u64>,
@@ -62,6 +64,7 @@ impl ServingPair {
             pair: Rc::new(pair),
             turns: Turns::new(),
             open_windows: RefCell::default(),
+            has_abandoned_windows: Cell::default(),
             late_statements: RefCell::default(),
             position_ms: Cell::default(),
         }
@@ -121,8 +124,13 @@ impl ServingPair {
     /// Lets the requests whose windows no further execution finishes have their own.
     pub fn close_abandoned_windows(&self, call_window: Duration, has_requests: bool) {
         if !has_requests || self.turns.get_idle_time() > call_window + ADMISSION_MARGIN {
+            self.has_abandoned_windows.update(|it| it || !self.open_windows.borrow().is_empty());
             drop(self.suspect_all());
         }
+    }
+
+    pub fn has_abandoned_windows(&self) -> bool {
+        self.has_abandoned_windows.get()
     }
 }
 
@@ -142,6 +150,7 @@ impl ServingTurn<'_> {
             (self.serving, input.jobs, input.time, input.window.length);
         let execution = serving.pair.execute(input).await;
         let execution = execution.inspect_err(|_| drop(serving.suspect_all()))?;
+        serving.has_abandoned_windows.update(|it| it && execution.progress < length);
         let has_open_windows = !serving.open_windows.borrow().is_empty();
         let is_known = |key @ (shape, is_paired)| {
             own_shapes.contains(&key) || is_paired && jobs.has_shape(shape)

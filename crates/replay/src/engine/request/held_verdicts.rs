@@ -8,13 +8,14 @@ use futures::future::OptionFuture;
 use shadowtee_diff::Reexecution;
 use shadowtee_verdict::{Channel, InconclusiveReason, RequestCost, VerdictKind};
 
-use super::RequestReplay;
 use super::first_execution::EffectCounts;
+use super::late_writes::Revision;
+use super::{Decision, RequestReplay};
 use crate::ReplayError;
 use crate::engine::open_windows::OpenWindow;
 use crate::engine::pair::Execution;
 use crate::engine::search::View;
-use crate::engine::{Engine, SessionMemory};
+use crate::engine::{Engine, PendingGuard, SessionMemory};
 use crate::subject::Subject;
 
 /// What a request holds beside its bodies and its session's rows.
@@ -22,6 +23,14 @@ const HELD_REQUEST_BYTES: usize = 16 << 10;
 /// It holds each body as production's and as each side's.
 const HELD_BODY_COUNT: usize = 4;
 const HELD_ROW_BYTES: usize = 512;
+
+/// An execution with a window of its own, which has more effects than the request's first one.
+struct LateExecution<'a> {
+    replay: Box<RequestReplay<'a>>,
+    execution: Execution,
+    /// Later requests wait until it is dropped.
+    suspect_guard: PendingGuard,
+}
 
 impl Engine {
     /// Returns what `conclude` makes of the rounds and cost of `subject`, or `None` if that cannot be sent.
@@ -58,23 +67,30 @@ impl Engine {
             )
         });
         let decide = async {
-            let rounds = Box::pin(replay.decide(search, execution, has_failed, discontinuity));
-            let (rounds, cost) = rounds.await?;
+            let Decision { rounds, cost, late_shapes } =
+                Box::pin(replay.decide(search, execution, has_failed, discontinuity)).await?;
             let result = conclude((rounds, cost.clone()));
             drop(first_request_guard);
             release.filter(|_| earlier_session.is_some()).inspect(|release| release());
-            Ok((result, cost))
+            Ok((result, cost, late_shapes))
         };
         // The request with the unknown effect waits for this check, and `decide` may wait for that request.
         let check = held_window
             .zip(earlier_session.as_ref())
             .map(|(window, session)| self.check_window((subject, session), &view, window));
-        let ((result, cost), late) =
+        let ((result, cost, recorded_shapes), late) =
             futures::try_join!(decide, async { OptionFuture::from(check).await.transpose() })?;
-        let Some((replay, execution)) = late.flatten() else { return Ok(Some(result)) };
+        let Some(LateExecution { replay, execution, suspect_guard }) = late.flatten() else {
+            // If an earlier request leaves the session's first difference, this one needs an attachment too.
+            self.wait_for_suspects(subject).await;
+            return Ok(Some(result));
+        };
+        let revision = Revision { session, recorded_shapes };
+        let replay = RequestReplay { revision: Some(&revision), ..*replay };
         let search = replay.create_search();
-        let rounds = Box::pin(replay.decide(search, execution, false, discontinuity));
-        let revised = conclude((rounds.await?.0, cost));
+        let decision = Box::pin(replay.decide(search, execution, false, discontinuity)).await?;
+        drop(suspect_guard);
+        let revised = conclude((decision.rounds, cost));
         // No late effect explains a response, and the revision's pair lacks what the serving one remembers.
         let (first, is_blamed) =
             (&result.comparison.verdict, revised.comparison.verdict.kind == VerdictKind::Mismatch);
@@ -87,19 +103,20 @@ impl Engine {
         Ok(Some(if has_wrong_response && !is_blamed { result } else { revised }))
     }
 
-    /// Waits until the request's window has passed. Returns an execution with a window of its own, if that has
-    /// more effects than the first one, which had `counts` and `distance`. `session` is as the request found it.
+    /// Waits until the request's window has passed. Its first execution had `counts` and `distance`. `session` is
+    /// as the request found it.
     async fn check_window<'a>(
         &'a self,
         (subject, session): (&'a Subject, &'a RefCell<SessionMemory>),
         view: &View,
         (window, counts, distance): (OpenWindow, EffectCounts, usize),
-    ) -> Result<Option<(Box<RequestReplay<'a>>, Execution)>, ReplayError> {
+    ) -> Result<Option<LateExecution<'a>>, ReplayError> {
         let Ok(suspicion) = window.await else { return Ok(None) };
+        let suspect_guard = self.suspects.add_request(&subject.request.record.header);
         let Some(replay) = Box::pin(RequestReplay::prepare(self, subject, session)).await? else {
             return Ok(None);
         };
-        let replay = Box::new(RequestReplay { key_writer: None, is_revision: true, ..replay });
+        let replay = Box::new(RequestReplay { key_writer: None, ..replay });
         let mut execution = Box::pin(replay.execute_alone(view)).await?;
         // Without its session's earlier requests, it has taken another path.
         if self.context.comparator.measure_distance(&execution.round) > distance
@@ -114,6 +131,6 @@ impl Engine {
         _ = suspicion.try_send(());
         let execution = Box::pin(replay.rule_out_stale_session(view, execution)).await?;
         replay.plan_further_windows(&execution, true);
-        Ok(Some((replay, execution)))
+        Ok(Some(LateExecution { replay, execution, suspect_guard }))
     }
 }

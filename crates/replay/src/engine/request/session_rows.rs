@@ -1,10 +1,11 @@
 //! Chooses the patched rows and the identifiers that a request sees, and records what it leaves behind.
 
+use std::cell::RefCell;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use shadowtee_capture::{RowChange, RowOperation, Timestamp};
-use shadowtee_diff::{RowDifference, SessionIdentifiers};
+use shadowtee_diff::{EffectSelection, RowDifference, SessionIdentifiers};
 use shadowtee_state::PatchOperation;
 use shadowtee_verdict::Side;
 use tokio::time::timeout;
@@ -35,6 +36,8 @@ pub(super) struct LoadedRows {
     /// Indexed by side.
     pub patches: [Patch; 2],
     pub sequence_offset: u64,
+    /// That of the session when they were selected.
+    pub revision_count: u64,
 }
 
 impl Execution {
@@ -97,7 +100,8 @@ impl LoadedRows {
         let tables = read_tables.get(&subject.route).map_or(&[][..], Vec::as_slice);
         let ids = shared.select_rows(tables, &subject.production, selection);
         let sequence_offset = session.sequence_offset.max(shared.sequence_offset);
-        Self { patches: session.collect_rows(&shared, &ids), sequence_offset }
+        let patches = session.collect_rows(&shared, &ids);
+        Self { patches, sequence_offset, revision_count: session.revision_count }
     }
 }
 
@@ -206,7 +210,7 @@ impl RequestReplay<'_> {
     }
 
     /// Returns `execution`, or a repetition on `rows` if [`Self::try_rows`] keeps them.
-    async fn prefer_rows(
+    pub(super) async fn prefer_rows(
         &mut self,
         view: &View,
         execution: Execution,
@@ -306,23 +310,40 @@ impl RequestReplay<'_> {
         !tables.map(|table| identify_table(table)).any(|other| other == table)
     }
 
-    /// Adds to the session the identifiers and writes of `outcome` that production's rows do not represent.
-    pub(super) fn record_own_writes(&self, outcome: &Outcome) {
-        let (comparator, mut session) =
-            (&self.engine.context.comparator, self.session.borrow_mut());
-        let Outcome { view, execution: execution @ Execution { round, .. }, counterparts, .. } =
-            outcome;
-        session.sequence_offset = self.rows.sequence_offset + execution.drawn_sequence_count;
+    pub(super) fn get_next_sequence_offset(&self, execution: &Execution) -> u64 {
+        self.rows.sequence_offset + execution.drawn_sequence_count
+    }
+
+    /// Adds to `session` the rows in the `effects` of `outcome` that production's rows do not represent.
+    pub(super) fn record_unlogged_writes(
+        &self,
+        session: &RefCell<SessionMemory>,
+        outcome: &Outcome,
+        effects: &EffectSelection,
+    ) {
+        let (mut session, position) = (session.borrow_mut(), self.get_position(&outcome.view));
         self.engine.production.read_history(|history| {
-            for (&side, observation) in Side::ALL.iter().zip(round.list_observations()) {
-                let is_represented = |row: &&RowChange| {
-                    self.has_states
-                        && (history.is_logged(&row.table) || self.is_in_added_table(outcome, row))
-                };
-                for row in observation.list_rows().filter(|row| !is_represented(row)) {
-                    session.add_write(side, row, (&self.rows.patches, self.get_position(view)));
+            let is_represented = |row: &RowChange| {
+                self.has_states
+                    && (history.is_logged(&row.table) || self.is_in_added_table(outcome, row))
+            };
+            for &side in Side::ALL {
+                let rows = effects.list_rows(&outcome.execution.round, side);
+                for row in rows.filter(|row| !is_represented(row)) {
+                    session.add_write(side, row, (&self.rows.patches, position));
                 }
             }
+        });
+    }
+
+    /// Adds to the session the identifiers and writes of `outcome` that production's rows do not represent.
+    pub(super) fn record_own_writes(&self, outcome: &Outcome) {
+        self.record_unlogged_writes(self.session, outcome, &EffectSelection::All);
+        let (comparator, mut session) =
+            (&self.engine.context.comparator, self.session.borrow_mut());
+        let Outcome { execution: execution @ Execution { round, .. }, counterparts, .. } = outcome;
+        session.sequence_offset = self.get_next_sequence_offset(execution);
+        self.engine.production.read_history(|history| {
             if !self.has_states {
                 session.identifiers = comparator.learn_identifiers(round);
                 return;
@@ -350,26 +371,54 @@ impl RequestReplay<'_> {
 
     /// Makes the writes of `outcome` visible to later requests. `has_passed` says that the candidate's are no regression.
     pub(super) fn record_writes(&self, outcome: &Outcome, has_passed: bool) {
+        self.share_updates(self.session, outcome, &EffectSelection::All);
+        self.record_own_writes(outcome);
+        self.record_differences(self.session, outcome, &EffectSelection::All, has_passed);
+    }
+
+    /// Without states, lets other sessions see the control's updates in `effects` of rows that `session` has not inserted.
+    pub(super) fn share_updates(
+        &self,
+        session: &RefCell<SessionMemory>,
+        Outcome { view, execution, .. }: &Outcome,
+        effects: &EffectSelection,
+    ) {
+        let (session, mut shared) = (session.borrow(), self.engine.shared_rows.borrow_mut());
+        let rows = effects.list_rows(&execution.round, Side::Control);
+        let rows = rows.filter(|row| !self.has_states && !session.has_inserted(row));
+        let updates = rows.filter_map(get_shared_part).map(RowDifference::Extra);
+        for difference in updates.flat_map(split_difference) {
+            for &side in Side::ALL {
+                shared.add_difference(side, self.get_position(view), &difference);
+            }
+        }
+    }
+
+    /// Adds to `session` how the candidate's rows in the `effects` of `outcome` differ from the control's.
+    pub(super) fn record_differences(
+        &self,
+        session: &RefCell<SessionMemory>,
+        outcome: &Outcome,
+        effects: &EffectSelection,
+        has_passed: bool,
+    ) {
         let (Engine { context, production, shared_rows, .. }, round) =
             (self.engine, &outcome.execution.round);
-        let updates = round.control.list_rows().filter(|_| !self.has_states);
-        let updates = updates.filter(|row| !self.session.borrow().has_inserted(row));
-        let updates = Vec::from_iter(updates.filter_map(get_shared_part));
-        self.record_own_writes(outcome);
-        let (mut session, mut shared) = (self.session.borrow_mut(), shared_rows.borrow_mut());
+        let (mut session, mut shared) = (session.borrow_mut(), shared_rows.borrow_mut());
         let (position, has_change_log) =
             (self.get_position(&outcome.view), production.has_change_log());
-        for difference in updates.into_iter().map(RowDifference::Extra).flat_map(split_difference) {
-            Side::ALL
-                .iter()
-                .for_each(|&side| _ = shared.add_difference(side, position, &difference));
-        }
         let horizon = production.read_history(|history| {
             if has_change_log && round.list_observations().any(|it| it.list_rows().next().is_some())
             {
-                let (round, counterparts) = ((round, position.state), &outcome.counterparts);
-                let mut differences =
-                    list_differences(&context.comparator, history, round, counterparts, has_passed);
+                let (writes, counterparts) =
+                    ((&outcome.execution, effects, position.state), &outcome.counterparts);
+                let mut differences = list_differences(
+                    &context.comparator,
+                    history,
+                    writes,
+                    counterparts,
+                    has_passed,
+                );
                 differences.retain(|(_, dated)| {
                     let change = get_change(&dated.difference);
                     history.is_logged(&change.table) || self.is_in_added_table(outcome, change)

@@ -1,17 +1,18 @@
 //! Decides which of other sessions' Redis writes a request sees.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
-use shadowtee_diff::Reexecution;
-use shadowtee_verdict::VerdictKind;
+use shadowtee_diff::{Effect, EffectSelection, Reexecution};
+use shadowtee_verdict::{Side, VerdictKind};
 
 use super::{Outcome, RequestReplay};
 use crate::ReplayError;
-use crate::engine::Engine;
 use crate::engine::keys::{KeyActivity, KeyView};
 use crate::engine::pair::{Execution, PairInput};
 use crate::engine::pool::AllowedHistory;
 use crate::engine::search::View;
+use crate::engine::{Engine, SessionMemory};
 
 /// How long a request that has used Redis waits for the writes of earlier requests.
 const WRITER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -63,6 +64,23 @@ impl RequestReplay<'_> {
             self.session.borrow_mut().keys = keys;
         }
         self.key_writer = None;
+    }
+
+    /// Like [`Self::publish_keys`], for the keys that the `effects` of `execution` write. `session` has the others.
+    pub(super) fn publish_late_keys(
+        &self,
+        session: &RefCell<SessionMemory>,
+        execution: &Execution,
+        effects: &EffectSelection,
+    ) {
+        let activities = [Side::Candidate, Side::Control].map(|side| {
+            let writes = effects.list_effects(&execution.round, side).filter_map(Effect::as_write);
+            let names = Vec::from_iter(writes.filter_map(|write| write.key.as_ref()));
+            execution.keys[side as usize].select_changes(|key| names.contains(&&key.name))
+        });
+        let (keys, end) = (&mut session.borrow_mut().keys, self.subject.get_end());
+        // It has the versions of the request's first execution, which the new ones succeed.
+        *keys = self.engine.keys.create_view(keys, end).add_changes(&activities, end);
     }
 
     /// A mismatch proves nothing if it needs a key that other sessions have written differently on the two

@@ -76,6 +76,7 @@ impl KeyHistory {
 }
 
 /// A key that an execution has written. Its states may be equal.
+#[derive(Clone)]
 pub struct KeyChange {
     /// The key.
     pub key: Key,
