@@ -184,6 +184,17 @@ impl JobProfile {
         if different_shapes.iter().any(|shape| self.jobs.borrow().get(shape) != Some(&true)) {
             // Two processes of the control show which values of a job are noise.
             let mut second = observe(AllowedHistory::Empty).await?;
+            // A worker that restarts on this state may finish the pending work as it starts, and then has none.
+            let has_shape = |it: &Execution, shape| it.list_timer_shapes().any(|it| it.0 == shape);
+            if !different_shapes.iter().all(|&shape| has_shape(&second, shape)) {
+                let other = observe(AllowedHistory::OtherRequests).await?;
+                let count_shapes = |it: &Execution| {
+                    different_shapes.iter().filter(|&&shape| has_shape(it, shape)).count()
+                };
+                if count_shapes(&other) > count_shapes(&second) {
+                    second = other;
+                }
+            }
             let time = first.round.production.capture.header.timestamp;
             for &shape in &different_shapes {
                 if let [Some(left), Some(right)] =
