@@ -117,6 +117,10 @@ pub(crate) struct RouteHistory {
     pub memory_checks: Backoff,
     /// Repeating a session because the execution that replaced the first one differs from production.
     pub session_checks: Backoff,
+    /// Repeating a session once more, with the rows that its old requests write.
+    pub write_checks: Backoff,
+    /// Repeating a session that was repeated without those rows on its serving pair.
+    pub omission_checks: Backoff,
     /// Repeating a match on shared rows that its request does not mention.
     pub row_checks: Backoff,
 }

@@ -126,6 +126,11 @@ impl SessionState {
         self.mappings().iter().map(Mapping::production)
     }
 
+    /// Iterates over each identifier as production and `side` have it.
+    pub fn list_values(&self, side: Side) -> impl Iterator<Item = (&str, &str)> {
+        self.mappings().iter().map(move |it| (it.production(), it.get_shadow_value(side)))
+    }
+
     /// Forgets each identifier whose value in production `is_retained` rejects.
     pub fn retain_mappings(&mut self, mut is_retained: impl FnMut(&str) -> bool) {
         let Some(data) = &mut self.0 else { return };

@@ -106,6 +106,10 @@ pub(crate) struct Engine {
     suspects: PendingRequests,
     /// Whether a session's earlier requests have been seen to matter to a process.
     has_sessions_in_memory: Cell<bool>,
+    /// Whether the repetition of any session has omitted an old request's writes.
+    has_omitted_writes: Cell<bool>,
+    /// Whether a session has needed those, because its service remembers the keys of its own rows.
+    keeps_repeated_writes: Cell<bool>,
     keys: Rc<KeyLog>,
     races: Rc<RaceChecks>,
     /// The result of the last `collect_statistics`.
@@ -164,6 +168,8 @@ impl Engine {
             first_requests: PendingRequests::default(),
             suspects: PendingRequests::default(),
             has_sessions_in_memory: Cell::new(false),
+            has_omitted_writes: Cell::new(false),
+            keeps_repeated_writes: Cell::new(false),
             is_over_quota: Cell::new(false),
         })
     }

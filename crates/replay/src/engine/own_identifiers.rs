@@ -6,9 +6,10 @@
 mod cookies;
 
 use foldhash::HashSet;
-use shadowtee_capture::{ColumnValue, RowChange, RowOperation};
+use shadowtee_capture::{ColumnValue, Outcome, RowChange, RowOperation};
 use shadowtee_diff::{Comparator, Round, SessionIdentifiers};
 use shadowtee_state::{Assignment, ChangeHistory, PatchOperation};
+use shadowtee_verdict::Side;
 
 use self::cookies::list_stored_cookies;
 use super::commits::Counterparts;
@@ -179,6 +180,47 @@ fn find_derived_values(
     derived
 }
 
+/// Returns a test of whether `rows` have an identifier in the first of `outcomes`, or what its cookie encodes. The
+/// second is another execution of that request.
+fn create_storage_test<'a>(
+    rows: &'a [&'a RowChange],
+    outcomes: [&'a Outcome; 2],
+) -> impl Fn(&str) -> bool {
+    let is_in_rows = move |identifier: &str| {
+        rows.iter().flat_map(|row| &row.new_values).flatten().any(|value| {
+            value == identifier
+                || (identifier.len() >= MIN_SUBSTRING_LENGTH && value.contains(identifier))
+        })
+    };
+    let [own, other] = outcomes.map(|outcome| Some(&outcome.response()?.headers));
+    let cookies = own.zip(other).map(|it| list_stored_cookies(it.into(), is_in_rows));
+    // A mapping can be of one term of a cookie.
+    move |identifier| {
+        is_in_rows(identifier)
+            || cookies.iter().flatten().any(|cookie| cookie.contains(identifier))
+                && !identifier.bytes().all(|byte| byte.is_ascii_digit())
+    }
+}
+
+/// Returns the session's identifiers after `round`, whose commits are no longer in `history`. Production's rows have
+/// those that the control has stored.
+pub(super) fn learn_unstored_identifiers(
+    comparator: &Comparator,
+    history: &ChangeHistory,
+    round: &Round,
+) -> SessionIdentifiers {
+    let rows = Vec::from_iter(round.control.list_rows().filter(|it| history.is_logged(&it.table)));
+    let known = HashSet::from_iter(round.identifiers.messages.list_production_values());
+    let outcomes = [&round.control.outcome, &round.production.capture.exchange.outcome];
+    let is_stored = create_storage_test(&rows, outcomes);
+    let mut learned = comparator.learn_identifiers(round);
+    let values = learned.messages.list_values(Side::Control);
+    let stored = values.filter(|it| !known.contains(it.0) && is_stored(it.1));
+    let stored = HashSet::from_iter(stored.map(|it| it.0.to_owned()));
+    learned.messages.retain_mappings(|identifier| !stored.contains(identifier));
+    learned
+}
+
 /// Returns the session's identifiers after `round`, whose control has reproduced production, or `None` if
 /// production's rows have every new one.
 pub(super) fn learn_own_identifiers(
@@ -191,27 +233,13 @@ pub(super) fn learn_own_identifiers(
         return None;
     }
     let rows = list_logged_rows(history, counterparts);
-    let is_stored = |identifier: &str| {
-        rows.iter().flat_map(|row| &row.new_values).flatten().any(|value| {
-            value == identifier
-                || (identifier.len() >= MIN_SUBSTRING_LENGTH && value.contains(identifier))
-        })
-    };
     let outcomes = [&round.production.capture.exchange.outcome, &round.control.outcome];
-    let [production, control] = outcomes.map(|outcome| Some(&outcome.response()?.headers));
-    let cookies = list_stored_cookies([production?, control?], is_stored);
-    // A mapping can be of one term of a cookie.
-    let is_in_cookie = |identifier: &str| {
-        cookies.iter().any(|cookie| cookie.contains(identifier))
-            && !identifier.bytes().all(|byte| byte.is_ascii_digit())
-    };
+    let is_stored = create_storage_test(&rows, outcomes);
     let known = HashSet::from_iter(round.identifiers.messages.list_production_values());
     let (mut learned, mut identifiers) = (comparator.learn_identifiers(round), Vec::new());
     learned.messages.retain_mappings(|identifier| {
-        let is_new = !known.contains(identifier)
-            && !identifier.is_empty()
-            && !is_stored(identifier)
-            && !is_in_cookie(identifier);
+        let is_new =
+            !known.contains(identifier) && !identifier.is_empty() && !is_stored(identifier);
         identifiers.extend(is_new.then(|| identifier.to_owned()));
         is_new || known.contains(identifier)
     });

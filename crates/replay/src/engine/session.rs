@@ -75,6 +75,10 @@ pub(crate) struct SessionMemory {
     pub(super) signatures: HashMap<CaptureId, SignatureChoice>,
     /// Whether its sides have differed after one waited for a part of an answer that is not recorded.
     pub(super) has_incomplete_recording: bool,
+    /// Whether a repetition has omitted writes of its old requests, which production's rows have.
+    pub(super) has_omitted_writes: bool,
+    /// Like [`super::Engine::keeps_repeated_writes`], during the attempt that decides that.
+    pub(super) keeps_repeated_writes: bool,
     /// Present once one of its requests has used a stale table.
     pub(super) on_snapshot: Option<Rc<SnapshotSession>>,
 }
@@ -131,6 +135,7 @@ impl SessionMemory {
             sequence_offset,
             signatures,
             has_incomplete_recording,
+            keeps_repeated_writes: self.keeps_repeated_writes,
             ..Self::default()
         }
     }

@@ -12,6 +12,7 @@ use super::session_rows::LoadedRows;
 use super::{Outcome, RequestReplay};
 use crate::ReplayError;
 use crate::context::RunContext;
+use crate::engine::own_identifiers::learn_unstored_identifiers;
 use crate::engine::pair::{Execution, ExecutorPair};
 use crate::engine::pool::AllowedHistory;
 use crate::engine::production::RETENTION;
@@ -158,18 +159,57 @@ impl RequestReplay<'_> {
         };
         self.engine.check_serving_processes(self.session);
         self.publish_keys(&execution);
-        self.record_own_writes(&self.assess_execution(view, execution).1);
+        let (engine, outcome) = (self.engine, self.assess_execution(view, execution).1);
+        // The state that it saw is gone, but production's rows have its writes.
+        let omits_writes = !self.has_states
+            && engine.has_change_log()
+            && engine.production.read_history(|it| it.complete_through()) >= self.subject.get_end()
+            && !engine.keeps_repeated_writes.get()
+            && !self.session.borrow().keeps_repeated_writes;
+        self.has_states |= omits_writes;
+        self.record_own_writes(&outcome);
+        if omits_writes {
+            let (comparator, round) = (&engine.context.comparator, &outcome.execution.round);
+            let mut session = self.session.borrow_mut();
+            session.has_omitted_writes |= round.has_control_rows();
+            engine.has_omitted_writes.update(|it| it || session.has_omitted_writes);
+            session.identifiers = engine
+                .production
+                .read_history(|it| learn_unstored_identifiers(comparator, it, round));
+        }
         Ok(())
     }
 
-    /// Executes the request after its session's earlier ones, on processes that knew none of them.
+    /// Executes the request after its session's earlier ones, on processes that knew none of them. The session has the
+    /// rows of its old requests twice only if the control does not reproduce production otherwise.
     pub(super) async fn execute_with_history(
         &self,
         view: &View,
         input_id: u64,
         allowed: AllowedHistory,
     ) -> Result<Execution, ReplayError> {
-        Ok(self.repeat_with_history((view, input_id), allowed, 1).await?.remove(0))
+        let engine = self.engine;
+        let execute = async || {
+            let executions = Box::pin(self.repeat_with_history((view, input_id), allowed, 1));
+            Ok::<_, ReplayError>(executions.await?.remove(0))
+        };
+        let is_reproduced =
+            |it: &Execution| engine.context.comparator.measure_distance(&it.round) == 0;
+        let execution = execute().await?;
+        if !engine.has_omitted_writes.get()
+            || engine.keeps_repeated_writes.get()
+            || is_reproduced(&execution)
+            || !self.use_route(|route| route.write_checks.try_acquire())
+        {
+            return Ok(execution);
+        }
+        self.session.borrow_mut().keeps_repeated_writes = true;
+        let other = execute().await;
+        self.session.borrow_mut().keeps_repeated_writes = false;
+        let other = Some(other?).filter(is_reproduced);
+        self.use_route(|route| route.write_checks.record_attempt(other.is_some()));
+        engine.keeps_repeated_writes.update(|keeps| keeps || other.is_some());
+        Ok(other.unwrap_or(execution))
     }
 
     /// Like [`Self::execute_with_history`], but repeats the session `repetition_count` times on the same processes.
@@ -258,15 +298,32 @@ impl RequestReplay<'_> {
         view: &View,
         execution: Execution,
     ) -> Result<Execution, ReplayError> {
-        if !self.session.borrow().placement.is_incomplete || self.needs_history.get().is_some() {
+        let is_incomplete = self.session.borrow().placement.is_incomplete;
+        if !is_incomplete && !self.session.borrow().has_omitted_writes
+            || self.needs_history.get().is_some()
+        {
             return Ok(execution);
         }
         let (rating, execution) = self.rate_execution(view, execution);
         if rating.control.0 == 0 && !rating.control.1 && rating.candidate_difference_count == 0 {
             return Ok(execution);
         }
+        // The serving pair has executed all of them, so only the omitted rows can help.
+        if !is_incomplete
+            && (rating.control.0 == 0 || !self.use_route(|it| it.omission_checks.try_acquire()))
+        {
+            return Ok(execution);
+        }
         let other = self.execute_with_history(view, 0, AllowedHistory::Any).await?;
         let (other_rating, other) = self.rate_execution(view, other);
+        if !is_incomplete {
+            let needs_rows = other_rating.control.0 == 0 && self.engine.keeps_repeated_writes.get();
+            self.use_route(|route| route.omission_checks.record_attempt(needs_rows));
+            if !needs_rows {
+                return Ok(execution);
+            }
+            self.session.borrow_mut().placement.is_incomplete = true;
+        }
         if other_rating >= rating
             || (other_rating.control == rating.control
                 && !self.is_independent_of_process(view, rating).await?)
