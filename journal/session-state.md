@@ -62,3 +62,16 @@ happens only when a request that carries the identifier is not reproduced, and a
 
 With a service that takes 4 s to start and a retention of 20 s, a partition never committed: each attempt measured noise for 30 s, was overtaken, and lost the
 measurement. The profile now passes to the next attempt.
+
+## Old requests in a repetition (REPEAT-1)
+
+A request older than the retained states is repeated on newer rows, which have production's write already. The engine treated it like a request without a change log, and kept the
+repetition's rows too. A correct candidate counted 4 rows where production had 2.
+
+| Option | Result |
+|---|---|
+| Never keep those rows | Not built alone. A service that remembers the key of its own row, in memory or in a signed cookie, would find no row. |
+| Omit them, and repeat once more with them if the control does not reproduce production | The counts matched, but 2 of 2 reads by a remembered key were `state`: their session had been repeated on a serving pair, and nothing tried again. |
+| **The same, also for such a session** | All 5 reads of `failover/repeated_session_needs_own_row.py` match. |
+
+Once a session has needed the rows, every repetition of that engine keeps them, as before. The attempt costs a restart and a second repetition, and backs off for each route.
