@@ -50,8 +50,7 @@ class StoredCluster(Cluster):
         def read_value() -> Any:
             return json.loads(self.try_command("status --json") or "{}").get(key)
 
-        wait_until(f"`status` has {key}", lambda: bool(read_value()))
-        return read_value()
+        return wait_until(f"`status` has {key}", read_value)
 
     def check_fingerprint(self, expected: str) -> None:
         """Waits until this build's agent computes `expected` from the stored key and policy."""

@@ -38,7 +38,9 @@ def get_cart(request):
 
 def get_shard_status(cluster):
     result = cluster.call_command("status", "--json")
-    return json.loads(result.stdout)["shards"][0] if result.stdout else {}
+    shards = json.loads(result.stdout)["shards"] if result.stdout else []
+    # A shard without a leader is null.
+    return next(filter(None, shards), {})
 
 
 def change_retention(cluster, old_age, new_age):
