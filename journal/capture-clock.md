@@ -68,8 +68,8 @@ The script for the second case showed another bug, which needs no revision. A re
 candidate's column before the write, and 3 of 3 reads were mismatches. Each late transaction now has its own date. The net change is kept if the split would show a write as
 missing that the candidate only makes at another time.
 
-Not covered: a Redis key still has its late value from the response on, so a read in between is `state`. By the code, a read that production served after the write, but less than the timer's delay
-after the response, runs before the timer on the serving pair, and lacks the write unless the gap after it fires that timer.
+Not covered: a Redis key still has its late value from the response on, so a read in between is `state`. A read that production served after the write can also run before the timer on the
+serving pair, and lacks the write unless the revision ends before its own verdict. Seven runs with a slow writer or a faster production showed that once.
 
 ## The end of a run
 

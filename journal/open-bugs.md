@@ -20,7 +20,7 @@ An empty cell means that no test shows what is open.
 | TIMELINE-1, in part | Exact windows and jumps (`replay/src/engine/timeline.rs`) move the monotonic clock ahead of the captures and empty a short-lived cache, so a regression that needs one shows only between them. `shadowtee test` and `shadowtee replay` use only exact windows. |  |
 | TIMELINE-2, in part | A late write that both sides make and production did not is found only for a row that the request refers to. |  |
 | TIMELINE-6, in part | Another writer's update is claimed as the control's counterpart. `is_contradicted` (`replay/src/engine/commits.rs`) refuses that for words, booleans, nulls and numbers of up to 9 digits in kept columns, but not for times, free text or masked columns. |  |
-| TIMELINE-7, in part | By the code, a late statement that finds no row on a later request's branch is checked only at its 1st, 16th, 256th unexplained execution and so on, and never if a poller uses the same statement. |  |
+| TIMELINE-7, in part | A late statement that finds no row on a later request's branch is checked only at its 1st, 16th, 256th unexplained execution and so on, and never if a poller uses the same statement. | `background/late_statement_without_effect_hides_later_ones.py` |
 | TIMELINE-10, in part | By the code, the timers that are drained at a run's end are not compared for a known job, and only by the kind of their effects if the last requests' windows were abandoned (`replay/src/engine/pool/drain.rs`). |  |
 | TIMELINE-9, in part | In the short accuracy test, every same-route pair of `DELETE /selections/{selection}`, and once of `POST /carts/{cart_id}/lines`, was skipped. The cause is unknown; a guess is two guest sessions' patches of one row. A skipped route is listed as untested, and fails the gate only if no route that changes rows was checked. Both requests get one session's Redis keys, and sessions in memory are not rebuilt. |  |
 | RELAY-7, in part | Without `source_url` or `topics`, the Kafka sink knows neither production's topics nor their partitions, so a client can drop a message before it is compared. Such a sink is not refused, because existing configurations have one. | `stores/kafka_unknown_partition_matches.py` |
@@ -90,7 +90,7 @@ An empty cell means that no test shows what is open.
 | REVIEW-13 | A value in the candidate's memory that another session's request invalidates made 48 of 50 reads `not_reproduced`. Overlapping requests commit in another order than they respond, and the search for a state fills the caches of spare pairs ([the clock](capture-clock.md#order)). | `concurrency/added_cache_fails_gate_under_concurrency.py` |
 | TIMELINE-8, in part | A sum of an added column over rows whose writer was not copied or was evicted (above 32,768 rows) can be a mismatch, and so can a counter there that two partitions change at once. A keyed read of such a row is `not_reproduced`. | `replay/sum_over_uncopied_writer_is_mismatch.py` |
 | PATCH-1, in part | A request that uses the table of a refused change runs on the snapshot, so its reads of other sessions' later inserts get no conclusive verdict. A required column is still refused if it has a domain, or is a date or UUID that never had a default. |  |
-| CLOCKED-5, in part | By the code, a read can lack its route's first late write if it follows that write by less than the request's latency, since it then precedes the timer on the serving pair ([the clock](capture-clock.md#late-writes-in-a-sessions-patch)). |  |
+| CLOCKED-5, in part | A read can lack its route's first late write if production made that sooner than the serving pair's timer fires. That showed in 1 of 7 runs that tried to cause it, as one `not_reproduced` read, so it has no script ([the clock](capture-clock.md#late-writes-in-a-sessions-patch)). |  |
 | CLOCKED-6, in part | `export` does not add the sessions that wrote an added column or table. A correct read of it is `not_reproduced` in `shadowtee test`, which then fails. |  |
 | SAMPLE-1 | A list of random rows was `not_reproduced` in 2 of 180 simulated requests, when the sides differed in another field in each round. Many such requests are `nondeterministic`. |  |
 | REVIEW-14, in part | A duration that covers only a part of the sides' difference in speed needs a `generated` rule. |  |
