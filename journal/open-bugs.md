@@ -125,7 +125,7 @@ An empty cell means that no test shows what is open.
 | APPS-1 | Celery's heartbeat has a counter and the load average in base64, and is not recognized as a job's noise. A run had 1 verdict in 400 s at f266f128. |  |
 | APPS-2, unverified | A repetition on a spare pair with a stale session cache could replace an exact first execution, and cause 20 to 70 attempts, as for 8 of 2,100 Vendure requests. `rule_out_stale_session` should prevent that, but has no test and has not run on Vendure. |  |
 | APPS-3 | An early request's executions wait behind later ones. At 92a3bce2, 1,591 Vendure requests were executed in 900 s on four shared cores, and 125 committed. One session advanced by a request every 33 s, probably because spare pairs are not leased oldest first. The run also had 78 suspicions, each of which stops the serving pair; three statements caused one again and again. |  |
-| REPEAT-2 | With a change log, each request that differs after a failover repeats its whole session (`try_history` in `replay/src/engine/request/repetition.rs`), even if that has never helped. In the promise check, a session of 250 requests slowed its partition to 0.3 verdicts/s. | `failover/each_mismatch_repeats_its_session.py` |
+| REPEAT-2, in part | After a failover, each request whose control does not reproduce production at first still repeats all earlier requests of its session, without a budget. |  |
 | B8 | Under overload, a backlog is `late` and large exchanges drop singly, which cuts sessions. A healed outage shed 1,757 copies in one of three runs. |  |
 | H3, in part | A shard is no longer handed to a leader that trails. That this caused the fleet's `late` captures is unconfirmed. |  |
 | H4 | With 300 agents and 16 shards on 8 contended cores, leaders change continually. |  |

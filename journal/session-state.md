@@ -75,3 +75,9 @@ repetition's rows too. A correct candidate counted 4 rows where production had 2
 | **The same, also for such a session** | All 5 reads of `failover/repeated_session_needs_own_row.py` match. |
 
 Once a session has needed the rows, every repetition of that engine keeps them, as before. The attempt costs a restart and a second repetition, and backs off for each route.
+
+## Repeating a session for each mismatch (REPEAT-2)
+
+After a failover, 20 mismatches made the control execute the session's 100 earlier requests 2,100 times. A backoff for each route was not built, because it would skip
+the repetition for a session whose candidate does need its memory, and blame it. A request now skips it only if its control is exact, and it differs in the same fields as a
+mismatch of its own session and route. That leaves 200 executions.

@@ -207,6 +207,9 @@ impl<'a> RequestReplay<'a> {
                 };
                 rounds.record_failure(comparator);
                 let is_blamed = rounds.get_verdict(comparator) == VerdictKind::Mismatch;
+                if is_blamed {
+                    self.record_known_mismatch(&best);
+                }
                 if has_failed && !is_blamed {
                     self.engine.context.count_crash(Side::Candidate);
                 }

@@ -49,6 +49,8 @@ pub(super) struct Placement {
     current: Option<Processes>,
     /// Whether the current ones have not executed all of them.
     pub is_incomplete: bool,
+    /// Hashes of the route and fields of each mismatch that a repetition of the missing requests has not changed.
+    pub known_mismatches: HashSet<u64>,
 }
 
 #[derive(Clone, Default)]

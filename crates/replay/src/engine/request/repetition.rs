@@ -20,8 +20,11 @@ use crate::engine::search::View;
 use crate::engine::{Engine, SessionMemory};
 use crate::history::fetch_histories;
 use crate::intake::RecordedRequest;
+use crate::routes::hash_value;
 use crate::run_log::RunLog;
 use crate::subject::Subject;
+
+const MAX_KNOWN_MISMATCH_COUNT: usize = 64;
 
 /// How an execution differs from production and between the sides. Less is better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -292,6 +295,22 @@ impl RequestReplay<'_> {
         Ok(self.rate_execution(view, execution).0 >= rating)
     }
 
+    fn hash_differences(&self, execution: &Execution) -> u64 {
+        let fields = self.engine.context.comparator.list_side_differences(&execution.round);
+        hash_value((self.subject.route, fields))
+    }
+
+    /// Spares the session's later requests that differ in the same fields as `mismatch` a repetition of the session.
+    pub(super) fn record_known_mismatch(&self, mismatch: &Outcome) {
+        let placement = &mut self.session.borrow_mut().placement;
+        if placement.is_incomplete
+            && self.needs_history.get() != Some(true)
+            && placement.known_mismatches.len() < MAX_KNOWN_MISMATCH_COUNT
+        {
+            placement.known_mismatches.insert(self.hash_differences(&mismatch.execution));
+        }
+    }
+
     /// Returns `execution`, or a better one after the earlier requests that the serving pair has not executed.
     pub(super) async fn try_history(
         &self,
@@ -305,7 +324,14 @@ impl RequestReplay<'_> {
             return Ok(execution);
         }
         let (rating, execution) = self.rate_execution(view, execution);
-        if rating.control.0 == 0 && !rating.control.1 && rating.candidate_difference_count == 0 {
+        let is_known = || {
+            let hash = self.hash_differences(&execution);
+            self.session.borrow().placement.known_mismatches.contains(&hash)
+        };
+        if rating.control.0 == 0
+            && !rating.control.1
+            && (rating.candidate_difference_count == 0 || is_known())
+        {
             return Ok(execution);
         }
         // The serving pair has executed all of them, so only the omitted rows can help.
