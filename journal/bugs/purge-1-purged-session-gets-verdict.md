@@ -6,6 +6,7 @@
   that are no differences: those to Redis, to `empty_tables`, and all without a change log. A rotated cookie and a move to the next generation did not check for purged requests.
 - **Fix:** Such a session is dropped as `overlay_lost`, as at aca739b5. It continues only if its last verdict shows that it has no difference, the change log covers every store
   through that request, and no side has a migration (`Engine::covers_purged_requests`).
-- **Wrong first attempt:** The oldest retained verdict is equally good evidence, but with a retention of 20 s all 5 later requests of `failover_drops_purged_session.py` lost their verdicts. That it was purged before the lookup is inferred.
+- **First attempt:** It used the oldest retained verdict, which retention can purge before the lookup. `failover_drops_purged_session.py` failed once with that, but it also fails on an
+  overloaded machine, where its retention of 20 s overtakes the sandboxes' start.
 - **Cost:** A session whose first request follows the purged range within `idle_timeout` cannot be told from one with purged requests, so after a failover it is dropped too.
 - **Tests:** `tests/cases/failover/purged_session_gets_verdict.py`, `tests/cases/failover/failover_drops_purged_session.py`
