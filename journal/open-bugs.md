@@ -122,9 +122,9 @@ An empty cell means that no test shows what is open.
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | CORE-3, in part | With `tier_after` below `idle_timeout`, only the object store knows whether a session is new, so a live run waits while it is down. | `log/store_outage_stalls_live_run.py` |
-| APPS-1 | Celery's heartbeat has a counter and the load average in base64, and is not recognized as a job's noise. A run had 1 verdict in 400 s at f266f128. |  |
-| APPS-2, unverified | A repetition on a spare pair with a stale session cache could replace an exact first execution, and cause 20 to 70 attempts, as for 8 of 2,100 Vendure requests. `rule_out_stale_session` should prevent that, but has no test and has not run on Vendure. |  |
-| APPS-3 | An early request's executions wait behind later ones. At 92a3bce2, 1,591 Vendure requests were executed in 900 s on four shared cores, and 125 committed. One session advanced by a request every 33 s, probably because spare pairs are not leased oldest first. The run also had 78 suspicions, each of which stops the serving pair; three statements caused one again and again. |  |
+| APPS-1, in part | Celery's heartbeat no longer stalls a run. But it, or another periodic write of the worker, can land in a request on one side or with another load average. That made 2 of 368 pretix requests `not_reproduced`, which fails its own gate. |  |
+| APPS-2, in part | A repeated session uses each earlier request's first view, not its accepted one. If a service has cached a wrong key from that, each attempt of a later search can restart a pair. `rule_out_stale_session` works on Vendure, but has no test. |  |
+| APPS-3, unverified | Vendure finishes 441 requests, at 0.9 to 2.5 verdicts/s on four shared cores. The run with 3,000 requests that did not finish has not been repeated. A first mismatch still delays all later verdicts while its pairs start. |  |
 | REPEAT-2, in part | After a failover, each request whose control does not reproduce production at first still repeats all earlier requests of its session, without a budget. |  |
 | B8 | Under overload, a backlog is `late` and large exchanges drop singly, which cuts sessions. A healed outage shed 1,757 copies in one of three runs. |  |
 | H3, in part | A shard is no longer handed to a leader that trails. That this caused the fleet's `late` captures is unconfirmed. |  |

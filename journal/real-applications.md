@@ -42,19 +42,52 @@ We found this by reading the code. Without the change, `queued_job_belongs_to_it
 | Follow the job's row from its insert | It depends on each queue's schema. |
 | **Execute the same state without the request, and count the differences** | Chosen. It costs one observation for each differing execution. A shape that no request has ever caused is checked only 32 times, and then at growing intervals. |
 
+## Why Vendure did not finish
+
+With the clock that follows the captures, Vendure had 125 verdicts after 15 minutes, and one session advanced every 33 s. We guessed that spare pairs were not leased
+oldest first. That was true, but a log of every execution with its call stack showed another cause: 33 s was a restart of the pair that repeats sessions, and that session needed
+one for each request.
+
+The figures are single runs of the dev profile with one shard, on four cores of a machine with a load average of 100 to 150. Vendure had 441 requests, and pretix 368.
+
+| Symptom | Cause | Change | Its gain |
+|---|---|---|---|
+| After a login, each execution on a spare pair was anonymous. | The session kept the control's cookie, whose token only the serving process had cached. Production's token is in the rows, but the cookie has it inside Base64 JSON. | A cookie whose payload differs from the control's only in stored strings stays production's. | Executions in repeated sessions fell from 49 for 76 requests to 51 for 441. No payment is inconclusive any more. |
+| Verdicts waited for an early request. | Any waiter could get a released pair. | The earliest request gets it. | Not measured by itself. With the cookie, the run finished in 220 s. |
+| One session restarted a pair for each request, about 100 s in all. | Its first order was executed with the keys of a concurrent order of the same product, and the serving process cached the wrong ID. | A transaction on the same three or more tables as one with a higher score supplies no keys. It still bounds the state. | That request has 2 rounds and no search, in place of 15 attempts. With the next change, 220 s became 145 s, and the CPU ratio fell from 21 to 12. |
+| The same | Each later deviation was taken for a possible random value, although the spare pair had reproduced production. | No session is repeated then. | Not measured by itself: the previous change removed its trigger. |
+| With regressions, 6 requests were blamed for another's pending job, and the run took 690 s. | A job counts as different if a second observation on a new process agrees. Once all confirmation pairs exist, that process restarts on the same state. Its worker did the job as it started, and a start's writes are part of every later state. So each further observation cost a restart, too. | If the second observation lacks the job, another process repeats it. | No false verdict, and 514 s. `pending_job_blames_bystander.py` fails without it. |
+| pretix with Celery's heartbeats: 1 verdict in 400 s | The heartbeat was one Base64 text. | Base64 JSON inside a store write is compared by field. A task's random argument then also hides no wrong one. | 108 requests were decided in 240 s, about as many as without heartbeats. |
+| pretix failed its own gate in both runs, for two or three cleared booleans of tables that the requests hardly use, and other ones each time. | A difference in two executions with the column set was blamed on the column. The order of Celery's unacknowledged tasks differs between the sides in about a third of some orders' executions, which is the likely source. | A field that also differs in one of 16 executions without the column does not count. | The next run had no such failure. |
+
+pretix needed no change to finish without heartbeats: 532 s, with 367 of 368 verdicts correct.
+
+We considered starting a write after a concurrent request's similar commit, instead of only ignoring its keys. If that commit were the request's own, its logic would be skipped on both sides.
+
+These are the runs on the final code, with heartbeats. pretix's run with regressions preceded the change to the observation of jobs. Tests shared the cores for a part of each run.
+
+| Run | Correct | False | Regressions found | Gate | Seconds | Verdicts/s | CPU ratio |
+|---|---|---|---|---|---|---|---|
+| Vendure against itself | 441 of 441 | 0 | | Passes | 177 | 2.5 | 12.5 |
+| Vendure with regressions | 441 of 441 | 0 | 39 of 39 | Fails | 514 | 0.9 | 35 |
+| pretix against itself | 365 of 368 | 0 | | Fails, for two `not_reproduced` | 698 | 0.5 | 34 |
+| pretix with regressions | 367 of 368 | 0 | 110 of 110 | Fails | 451 | 0.8 | 24 |
+
 ## Open
 
-- Celery's heartbeat is base64 text with a counter and the host's load average. Its noise is learned from one pair of samples, so later heartbeats differ and count
-  as a request's effect: 1 verdict in 400 s. The test runs Celery without heartbeats. Decoding base64 JSON would give each value a field of its own.
-- A GraphQL query gets a write's window.
-- A spare pair can have an outdated copy of Vendure's session cache. For 8 of 2,100 requests, its repetition replaced a first execution that had reproduced production, and 20 to 70 attempts followed.
-  Such a replacement now repeats the session if it differs from production. That has not run on Vendure.
-- Verdicts are committed in order, but requests do not get their executions in that order. With 2,100 requests executed, 141 had a verdict.
-- 74 of Vendure's 3,267 requests are inconclusive payments, all in sessions that begin with a login. We first guessed a lost update of a hot stock row, but guests and
-  older sessions never have it. On spare pairs, these sessions' requests create an anonymous session. So they probably keep the control's own cookie, whose token only
-  the serving pair's cache knows, although production's token is in the rows. It is inside base64 JSON. No fix has confirmed this.
+- No run with 3,000 requests has been made since these changes, nor one with two shards, nor a `draft` run.
+- A repeated session executes each earlier request on its first view, not on the one that its search accepted, and with an exact window. After a wrong first view, each attempt of a later
+  request's search can then restart a pair. That stalled one run with regressions before the first view was corrected.
+- A request can get the same spare pair for each round while another request holds the other. A value that each process draws once then looks constant, and pretix's `mark_paid` has up to 15 rounds
+  instead of 2. Waiting for the other pair was not built, since a race check can hold that for minutes.
+- A sandbox that is busy for a second gets a forced step, and all of the request's writes then count as effects after a timer. On a loaded machine that causes suspicions and observations of jobs.
+  Vendure had 8 suspicions in 441 requests, which cost 69 exact windows.
+- `celery-task-meta-UUID` is one term if it looks random, and otherwise five. We think that this is why its key differs in a few percent of the rounds. It has cost further rounds, and no verdict.
+- A heartbeat, or the renewal of `_kombu.binding_deadlines`, can still land in a request on one side, or with another load average. That made 3 of 736 verdicts `not_reproduced`, and fails the gate.
+- One of the payments of pretix is `ambiguous_call`, because the webhook of its check-in was taken for its own.
+- A GraphQL query gets a write's window, and a search for the write that it may have made.
+- `rule_out_stale_session` has no test. It ran twice on Vendure, and restored an exact execution both times.
 - pretix stores a webhook's duration, which is 0 in virtual time. It has differed between the sides in some rounds, and was once taken for a reused random value. The cause is unknown.
-- With regressions, neither application finished 400 requests in 14 minutes on two cores. `docs/application-test.md` has the figures.
 
 ## The first runs of the test
 
