@@ -127,11 +127,12 @@ An empty cell means that no test shows what is open.
 | APPS-3, unverified | Vendure finishes 441 requests, at 0.9 to 2.5 verdicts/s on four shared cores. The run with 3,000 requests that did not finish has not been repeated. A first mismatch still delays all later verdicts while its pairs start. |  |
 | REPEAT-2, in part | After a failover, each request whose control does not reproduce production at first still repeats all earlier requests of its session, without a budget. |  |
 | B8 | Under overload, a backlog is `late` and large exchanges drop singly, which cuts sessions. A healed outage shed 1,757 copies in one of three runs. |  |
-| H3, in part | A shard is no longer handed to a leader that trails. That this caused the fleet's `late` captures is unconfirmed. |  |
+| H3, in part | A shard is no longer handed to a leader that trails. That this caused the fleet's `late` captures is unconfirmed, but the one run since then had none. |  |
 | H4 | With 300 agents and 16 shards on 8 contended cores, leaders change continually. |  |
 | H6, in part | `report` and `ledger` need every shard. Dictionaries no longer need shard 0. | `log/ledger_needs_every_shard.py` |
 | H8 | A rebooted replica waits for all other voters, and without VMClock so do two that restart together. The shard then stops while one is down. That is deliberate. | `a_rebooted_replica_needs_only_a_quorum` |
-| B13 | One gateway resumed after 2.04 s (target 2), and at a load average above 200 a failover took 17 s (target 15). |  |
+| B13 | Three of 297 gateways resumed after 2.02 to 2.07 s (target 2), and at a load average above 200 a failover took 17 s (target 15). |  |
+| FLEET-1 | A slow host delays a whole run. Partitions stay on a slow worker, and reads from a slow log leader time out and are repeated. [Two runs of the fleet](fleet-runs.md#b-300-gateways) finished over 2 minutes late. |  |
 | H9, in part | Matching differing calls without a rare word is quadratic, and a service with a spinning thread is never idle. | `differing_calls_without_a_rare_word_are_each_compared_with_few_recordings` |
 | H2 | With the two-stage engine, the replay benchmark with 100,000 captures did not finish in 170 s, where 50,000 took 15 to 36 s. The cause is unknown. |  |
 | H5 | At the end of two fleet runs, 1 and 27 requests stayed pending about 5 s after the rest. The cause is unknown. |  |
@@ -151,7 +152,7 @@ An empty cell means that no test shows what is open.
 |---|---|---|
 | T2, in part | CI runs the short accuracy and fault tests, but not the promise check, the soak test or the deployment tests. |  |
 | T5, in part | The soak test's memory ratio depends on its last sample. It has not run with its stricter targets. |  |
-| T7, in part | Power cuts and the fleet were last run before the two-stage engine. |  |
+| T7, in part | With the branch engine, the fleet's checks of `tokens`, `burst`, `loss` and the final ledger have no result, because the nodes stopped before the reports were read. Its scorer counts a read whose write was dropped as a missed regression. |  |
 | T11, in part | Of 151 extended scripts that ran on the branch engine, `concurrency/one_race_fails_gate.py` exceeded 150 s once under load, for an unknown cause. The extended scripts of `connectors/`, `operations/`, `database/`, `log/` and `masking/`, those that take minutes, and the promise check have not run on it. |  |
 | T12 | `operations/calibrate_leaves_unmasked_overlays.py` never sees the unmasked value on disk, so it cannot set up its trigger. The cleanup after `SIGHUP` is unverified on the branch engine. |  |
 | T8, in part | `replay/reports.rs` allows a factor of two in pace. |  |
