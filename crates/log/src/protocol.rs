@@ -108,7 +108,8 @@ pub(crate) const READ_VERDICTS: ShardMethod<(RunId, u64), WithPayloads<Option<u6
 pub(crate) const FIND_COMMIT: ShardMethod<(RunId, Slot, Timestamp), Option<u64>> =
     Method::new("log.find_commit", OBSERVERS).idempotent();
 /// Returns the compressed verdicts of the slot's first commit that ends at or after the timestamp,
-/// and the end of that commit.
+/// and the end of that commit. If no such commit has verdicts, returns only the slot's cursor, provided
+/// that it has reached the timestamp.
 pub(crate) const FIND_VERDICTS: ShardMethod<
     (RunId, Slot, Timestamp),
     WithPayloads<Option<Timestamp>>,

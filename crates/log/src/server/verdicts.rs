@@ -31,6 +31,16 @@ struct CommitBounds {
     partitions: Vec<PartitionStatus>,
 }
 
+impl CommitBounds {
+    /// Returns the timestamp through which every request of `slot` has an outcome. After a split, a slot has
+    /// several partitions.
+    fn get_cursor(&self, slot: Slot) -> Option<Timestamp> {
+        let states = self.partitions.iter().filter(|it| it.slots.contains(slot)).map(|it| it.state);
+        let unfinished_cursors = states.clone().filter(|it| !it.is_finished()).map(|it| it.cursor);
+        unfinished_cursors.min().or_else(|| states.map(|it| it.cursor).max())
+    }
+}
+
 /// A commit in the Raft log, which is read on demand, or one from an object.
 enum FoundCommit {
     InLog(u64),
@@ -112,28 +122,31 @@ impl Shard {
 
     pub async fn find_verdicts(
         self: Arc<Self>,
-        request: (RunId, Slot, Timestamp),
+        (run, slot, timestamp): (RunId, Slot, Timestamp),
     ) -> Result<WithPayloads<Option<Timestamp>>, Status> {
-        let commit = self.find_commit(request).await?;
-        Ok(commit.map_or_else(WithPayloads::default, |StoredCommit { range, verdicts, .. }| {
-            WithPayloads { header: Some(range.through), payloads: vec![verdicts] }
-        }))
+        self.check_ownership(slot.into(), timestamp)?;
+        let Some(bounds) = self.get_commit_bounds(run).await? else {
+            return Ok(WithPayloads::default());
+        };
+        Ok(match self.search_commit(&bounds, slot, timestamp).await? {
+            Some(StoredCommit { range, verdicts, .. }) => {
+                WithPayloads { header: Some(range.through), payloads: vec![verdicts] }
+            }
+            // The index omits commits without verdicts.
+            None => {
+                let header = bounds.get_cursor(slot).filter(|&cursor| cursor >= timestamp);
+                WithPayloads { header, payloads: Vec::new() }
+            }
+        })
     }
 
     pub async fn find_commit_index(
         self: Arc<Self>,
-        request: (RunId, Slot, Timestamp),
-    ) -> Result<Option<u64>, Status> {
-        Ok(self.find_commit(request).await?.map(|commit| commit.entry_index))
-    }
-
-    async fn find_commit(
-        self: Arc<Self>,
         (run, slot, timestamp): (RunId, Slot, Timestamp),
-    ) -> Result<Option<StoredCommit>, Status> {
+    ) -> Result<Option<u64>, Status> {
         self.check_ownership(slot.into(), timestamp)?;
         let Some(bounds) = self.get_commit_bounds(run).await? else { return Ok(None) };
-        self.search_commit(&bounds, slot, timestamp).await
+        Ok(self.search_commit(&bounds, slot, timestamp).await?.map(|commit| commit.entry_index))
     }
 
     /// Returns the first commit for `slot` that ends at or after `timestamp`. The ranges of one partition's

@@ -148,6 +148,29 @@ async fn a_run_balances_and_returns_each_verdict_once() {
 }
 
 #[tokio::test]
+async fn a_request_in_a_commit_without_verdicts_has_a_complete_outcome() {
+    let mut cluster = start_cluster("").await;
+    let tee = cluster.start_host("agent-1").await;
+    copy_request(&tee, 0, 0);
+    cluster.wait_for_requests(1).await;
+    let header = read_captures(&cluster).await[0].header;
+    let (run, through) = (RunId(1000), header.timestamp);
+    let after = through - Duration::from_nanos(1);
+    cluster.log.open_run(run, after, None, 2).await.unwrap();
+    assert!(!cluster.log.find_outcomes(run, &[header]).await.unwrap().is_complete);
+
+    let slots = SlotRange::ALL.split(4).find(|slots| slots.contains(header.slot)).unwrap();
+    let range = TimeRange { after, through };
+    let mut commit = build_commit(&cluster, PartitionId { run, slots }, range).await;
+    (commit.verdicts, commit.summary) = Default::default();
+    commit.drops.add(DropReason::RetentionExpired, 1);
+    let worker = create_client(&cluster.config, Role::Worker);
+    assert_eq!(worker.commit(&commit).await.unwrap(), CommitOutcome::Committed);
+    let outcomes = cluster.log.find_outcomes(run, &[header]).await.unwrap();
+    assert!(outcomes.is_complete && outcomes.verdicts.is_empty());
+}
+
+#[tokio::test]
 async fn an_agent_cannot_read_or_manage_and_a_worker_cannot_append() {
     let cluster = start_cluster("").await;
     let [agent, worker] = [Role::Agent, Role::Worker]
