@@ -86,6 +86,24 @@ These are three runs of 66db8a1 on the same hardware, with default settings and 
 | `orders` | 10 s and 40 s | 197; 212; 180 | 25; 21; 23 | 38% to 44% |
 | `delivery` | 10 s and 40 s | 1.7; 1.5; 1.4 | 840; 1,160; 902 | 3% |
 
+## The replay benchmark after the later fixes
+
+These are three alternating runs of each commit's release build on a 32-vCPU AMD EPYC virtual machine that ran nothing else, with no warm-up and with
+`--workloads checkout --rate 3000 --seconds 20 --partitions 16 --timeout 90`. In all six, the 58,834 verdicts were correct.
+
+| | 6882c79c | e38bb232 |
+|---|---|---|
+| Correct verdicts/s | 1,206; 1,332; 1,303 | 1,193; **794**; 1,266 |
+| CPU ratio | 12.1; 11.0; 10.9 | 12.0; **17.8**; 12.0 |
+| The shadow's CPU time, s | 549; 490; 517 | 552; 739; 515 |
+| Verdicts after 20 s | 28,694; 33,426; 30,662 | 28,422; 3,524; 33,213 |
+| First verdict, s | 2.4; 2.5; 2.1 | 2.8; 2.4; 2.9 |
+| Peak memory, MiB | 4,778; 4,387; 4,501 | 4,102; 4,591; 3,959 |
+| Time that the vCPUs waited for the host, s | 4; 23; 3 | 63; 18; 24 |
+
+**The median is 8% lower**, and just below the range of 6882c79c. The later commit's runs also waited longer for the host, so three runs cannot attribute that to the code.
+That wait does not explain the slow run, which used 43% more CPU time than the next one, and stayed at 56,471 verdicts from second 50 to second 60.
+Its logs were not kept, and its cause is unknown.
 
 ## Why `delivery` is slow
 
