@@ -36,7 +36,7 @@ An empty cell means that no test shows what is open.
 | M10, in part | A choice that is fixed for less than about a fifth of the requests can be missed. That share is estimated from the threshold, not measured. Requests before a finding stay matches. |  |
 | VALUE-2, in part | A code from too few values that is not padded with zeros shows only after 22 repeats. |  |
 | REVIEW-12 = M9 = VALUE-1, in part | A wrong constant between random parts of varying length can match once the field's noise is known. | `a_wrong_constant_between_parts_of_varying_length_is_found_without_sampling` |
-| DURATION-1, in part | With `virtual_clock = false`, a constant whose change is at least 10 ms in some unit, and fits the sides' latencies, is taken as a duration (`diff/src/profile/duration.rs`). |  |
+| DURATION-1, in part | A constant whose change is at least 10 ms in some unit, and fits the sides' latencies (the virtual ones, unless `virtual_clock = false`), is taken as a duration (`diff/src/profile/duration.rs`). |  |
 | ROUTE-6, in part | A password hash is verified only for bcrypt, Argon2, Django's and Werkzeug's formats, without a pepper, and if the policy redacts the password. |  |
 | M15, VALUE-4, in part | Not compared: the number of context-free calls and of reads from a stub, such a read without `baggage` after a timer or at a start, and a signature other than AWS's over a random value. A replica in `addresses` accepts writes. | `a_replica_that_is_listed_in_addresses_refuses_writes` |
 | ROUTE-2, in part | The worker can verify only tokens whose key is a value of `environment`. A change between asymmetric keys, or keys in code or files, matches. | `a_change_between_two_unknown_signing_keys_is_a_mismatch` |
@@ -80,6 +80,7 @@ An empty cell means that no test shows what is open.
 |---|---|---|
 | REPEAT-1, in part | Once a repeated session has needed the rows of its requests older than 15 s, because the service remembers their keys, all of the partition's repeated sessions have such rows twice. A candidate that alone counts them can then get a mismatch. |  |
 | LOGEND-1 | A row with a serial key that a session inserts after the change log has ended has no known key in the next generation (`is_keyed` in `replay/src/engine/differences.rs`). The candidate's own values in it are lost, as are its later ones, and the rest of the session is `state`. In the promise check, a response with such a key was `state` too, which no script reproduces. | `failover/ended_change_log_loses_patch.py` |
+| HISTORY-1 | The full fault test with `--snapshot-method follow` (seed 1, 9743391d, 20 shared cores) had 350 violations of P4 among 836,985 verdicts. Both sides lacked a matched update of their session that was about 1 s old, or had the write of a dropped copy without production's later ones. None of the verdicts was wrong. The cause is unknown; a guess is a session that spans the end of a change log. | The fault test |
 | B3 | Timestamps of two hosts are ordered only within their clock errors, which grow under overload. | `requests_of_two_hosts_are_ordered_despite_asymmetric_delays` |
 | B4, in part | A session with a rotated cookie has a gap after a sole gateway's restart, after more than 8 rotations behind several gateways, and if its login was not copied (`sample_ratio` below 1 samples each cookie separately). The UI's session page and `capture export --session` show one cookie's requests. |  |
 
@@ -88,12 +89,13 @@ An empty cell means that no test shows what is open.
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | REVIEW-13 | A value in the candidate's memory that another session's request invalidates made 48 of 50 reads `not_reproduced`. Overlapping requests commit in another order than they respond, and the search for a state fills the caches of spare pairs ([the clock](capture-clock.md#order)). | `concurrency/added_cache_fails_gate_under_concurrency.py` |
+| CORE-1 | Without a change log, a candidate that skips an insert because its process remembers another session's row fails on that session's branch. All 30 requests were `not_reproduced`. The script passed with the two-stage engine. | `replay/other_sessions_cache_is_mismatch.py` |
 | TIMELINE-8, in part | A sum of an added column over rows whose writer was not copied or was evicted (above 32,768 rows) can be a mismatch, and so can a counter there that two partitions change at once. A keyed read of such a row is `not_reproduced`. | `replay/sum_over_uncopied_writer_is_mismatch.py` |
 | PATCH-1, in part | A request that uses the table of a refused change runs on the snapshot, so its reads of other sessions' later inserts get no conclusive verdict. A required column is still refused if it has a domain, or is a date or UUID that never had a default. |  |
 | CLOCKED-5, in part | A read can lack its route's first late write if production made that sooner than the serving pair's timer fires. That showed in 1 of 7 runs that tried to cause it, as one `not_reproduced` read, so it has no script ([the clock](capture-clock.md#late-writes-in-a-sessions-patch)). |  |
 | CLOCKED-6, in part | `export` does not add the sessions that wrote an added column or table. A correct read of it is `not_reproduced` in `shadowtee test`, which then fails. |  |
 | SAMPLE-1 | A list of random rows was `not_reproduced` in 2 of 180 simulated requests, when the sides differed in another field in each round. Many such requests are `nondeterministic`. |  |
-| REVIEW-14, in part | A duration that covers only a part of the sides' difference in speed needs a `generated` rule. |  |
+| REVIEW-14, in part | A duration that covers only a part of the sides' difference in speed, or that is constant and changes by less than 10 ms, needs a `generated` rule. |  |
 | ISSUER-4, RESTORE-4, in part | Calls to a stub that the candidate batches or samples are a mismatch unless the stub has `telemetry = true`, which their scripts now set. |  |
 | REDIS-1 | A value that only the candidate caches in Redis is a mismatch once a request of another partition has invalidated it. | `stores/redis_invalidation_in_other_partition.py` |
 | XID-1 | `xmin` in a response, or `txid_current()` in an update or a response, differs between the sides. Only an inserted transaction ID is mapped. | `database/transaction_id_in_response_is_blamed.py` |
@@ -153,7 +155,7 @@ An empty cell means that no test shows what is open.
 | T2, in part | CI runs the short accuracy and fault tests, but not the promise check, the soak test or the deployment tests. |  |
 | T5, in part | The soak test's memory ratio depends on its last sample. It has not run with its stricter targets. |  |
 | T7, in part | With the branch engine, the fleet's checks of `tokens`, `burst`, `loss` and the final ledger have no result, because the nodes stopped before the reports were read. Its scorer counts a read whose write was dropped as a missed regression. |  |
-| T11, in part | Of 151 extended scripts that ran on the branch engine, `concurrency/one_race_fails_gate.py` exceeded 150 s once under load, for an unknown cause. The extended scripts of `connectors/`, `operations/`, `database/`, `log/` and `masking/`, those that take minutes, and the promise check have not run on it. |  |
+| T11, in part | At 9743391d, 427 of 433 extended scripts gave their listed result. Of the others, two need more than the 420 s that they were given, one is T12, one showed CORE-1, and one DURATION-2, which is fixed. `operations/drain_omits_planned_shard.py` could not set up its trigger under load. The four scripts that name an earlier release did not run. |  |
 | T12 | `operations/calibrate_leaves_unmasked_overlays.py` never sees the unmasked value on disk, so it cannot set up its trigger. The cleanup after `SIGHUP` is unverified on the branch engine. |  |
 | T8, in part | `replay/reports.rs` allows a factor of two in pace. |  |
 | T9 | The cgroup tests are outside CI. The image was never built, and the security profiles were never loaded. |  |
@@ -228,5 +230,5 @@ Testers (models) saw these once or read them from the code. No script reproduces
 
 Leads about lanes, session replays and the concurrent replay were removed with that engine, without an attempt to reproduce them. So were GROUP-1 and ENDURANCE-3.
 
-**Not tested:** a failover in which the former primary stops answering, the installed Debian package, the chart, a declared process's own `image`, Kafka's `source_url` with SCRAM or a real broker, the UI's search and `--mismatches-of` with several partitions, and the measurement of each GraphQL operation on Vendure.
+**Not tested:** a failover in which the former primary stops answering, the chart, a declared process's own `image`, Kafka's `source_url` with SCRAM or a real broker, the UI's search and `--mismatches-of` with several partitions, and the measurement of each GraphQL operation on Vendure.
 Branches never ran on AArch64 or on the oldest supported minor releases (14.18, 15.13, 16.9, 17.5, 18.0), and their directed tests ran only on 15 and 18.

@@ -6,9 +6,8 @@ NAME,...] [--control] (see the parser for further options)
 
 Three gateways, three log nodes, two workers, the snapshot node, a service with PostgreSQL and a
 provider. The candidate has planted regressions that depend only on the request, so the right
-verdict of each request is known. Exit status 1 lists the violated promises; today that is
-REPLAY-4, by known bug M3. `--control` injects no
-fault and plants no wrong late row, which known bug M3 misses even without faults.
+verdict of each request is known. The output lists the violated promises. `--control` injects no
+fault and plants no wrong late row.
 The `cut` faults need root, nftables and a network namespace of their own (`unshare --net`).
 """
 

@@ -14,6 +14,7 @@ use crate::scope::Scope;
 /// The least latency of this many rounds is hardly affected by load.
 const MIN_ROUND_COUNT: usize = 6;
 /// The latencies of equal code differ by less than this, so they fit a smaller change of a constant by chance.
+/// That holds in virtual time too, where each event loop rounds its timeouts to a millisecond in its own phase.
 const MIN_CONSTANT_CHANGE_SECONDS: f64 = 0.01;
 /// A value that is a small part of its latency must change by as much as that, within this share.
 const MAX_RELATIVE_ERROR: f64 = 0.1;
@@ -100,9 +101,10 @@ impl Scope<'_> {
             let min_change = if is_random { 0.0 } else { MIN_CONSTANT_CHANGE_SECONDS };
             let is_duration = |&units: &f64| {
                 let exact_rounds = differences.clone().filter(|(round, found)| {
-                    round
-                        .virtual_latencies
-                        .is_some_and(|it| follows_virtual_latency(found, it, units))
+                    round.virtual_latencies.is_some_and(|it| {
+                        it[0].abs_diff(it[1]).as_secs_f64() >= min_change
+                            && follows_virtual_latency(found, it, units)
+                    })
                 });
                 exact_rounds.count() >= MIN_EXACT_ROUND_COUNT
                     || ((is_random || !self.settings.has_virtual_clock)

@@ -336,6 +336,15 @@ fn a_constant_is_a_duration_only_if_it_changes_as_the_virtual_latency_does() {
 }
 
 #[test]
+fn a_constant_that_changes_as_the_rounding_of_timers_does_is_no_duration() {
+    let virtual_latencies = [12, 13].map(Duration::from_millis);
+    let mut session = Session { virtual_latencies, ..Session::new() };
+    let description = session
+        .describe_service("POST /a", |execution| respond_with_field("n", execution.select(10, 11)));
+    assert_eq!(description, "mismatch; body.n changed");
+}
+
+#[test]
 fn a_well_measured_random_value_needs_one_round_and_hides_no_constant() {
     let builders: [fn(u64, Random) -> String; 3] = [
         |amount, random| format!("01J9ZK3V7Q{}{amount}", random.draw_text(CROCKFORD, 16)),
