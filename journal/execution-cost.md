@@ -124,3 +124,15 @@ and every suspicion at least 16.
 | Lengthen the steps while nothing happens | Each step finishes one link of a chain of timers, so a retry loop of many short sleeps would end after the window. That checks less. |
 | Jump over the timers of known pollers, and visit only the others | The tracer knows a deadline's thread, but an event loop has one timer for everything. It would help threaded services such as this one, and is the next thing to try. |
 | Share the routes' timings and the jobs' shapes between partitions and runs | It needs a stored format, as the noise profile does. Without it, further partitions repeat these costs. |
+
+## `orders` and `delivery` after the later fixes
+
+Three alternating runs on 32 cores, with default settings, 10 s of traffic and a timeout of 40 s. The ranges of `orders` do not overlap, so its loss of 9% looks real.
+The candidates are the stricter idle check, the further confirmation rounds and the checks of shared rows. None was measured by itself.
+
+| | 6882c79c | dad4f75e |
+|---|---|---|
+| `orders`: correct verdicts/s | 184; 178; 176 | 162; 171; 159 |
+| `orders`: CPU ratio | 21.0; 21.8; 22.4 | 25.3; 22.8; 24.8 |
+| `delivery`: correct verdicts/s | 1.3; 1.1; 1.5 | 0.9; 0.8; 1.7 |
+| `delivery`: CPU ratio | 1,100; 1,171; 653 | 1,120; 1,236; 661 |
