@@ -108,6 +108,7 @@ An empty cell means that no test shows what is open.
 |---|---|---|
 | B7 | Without a change log, nothing supplies a dropped copy's rows, so the rest of its session is `session_gap`. | `replay/known_b7_h1_session_gaps.py` |
 | B5, in part | A masked session token has another hash, which is repaired only if the login is among the session's captures. No masking action covers digests. |  |
+| UPSERT-1 | Four connections that upsert and update one key in one branch deadlocked once, although each transaction writes one row. The cause is unknown. | `concurrent_upserts_lose_no_update`, which fails rarely |
 | B12 | No state reproduces a request with another's commit between its transactions. File times stay real. | `verdicts/commit_between_transactions_is_inconclusive.py` |
 | POLL-1 | An executor has one request in flight, so a long poll that only another request can end, through the process's memory, is `control_failed`. | `long_polls_that_only_another_request_ends_match` |
 | DRAFT-2 | An HTML page that mixes kept values with tokens is `masking` under a draft, as is pretix's shop page. The trial of `setup` cannot repair a request that is not repeatable, and is skipped above 1 GiB. |  |
