@@ -33,6 +33,7 @@ test:
 case-test: test-dependencies test-build
 	@scripts/build-previous-release
 	@scripts/build-previous-release 1932c43 release-1932c43
+	@scripts/build-previous-release aca739b5 release-aca739b5
 	@cd tests/cases && ../../.tools/python/bin/python -B -m pytest --extended $(ARGUMENTS)
 
 format-test: build
@@ -42,9 +43,11 @@ upgrade-test: build test-dependencies
 	@scripts/build-previous-release
 	@scripts/build-previous-release 1932c43 release-1932c43
 	@scripts/build-previous-release aca739b5 release-aca739b5
+	@scripts/build-previous-release 19d0f66c release-19d0f66c
 	@PYTHONPATH=tests unshare --net python3 -B -m upgrade $(ARGUMENTS)
 	@PYTHONPATH=tests unshare --net python3 -B -m upgrade --old-directory .tools/release-1932c43 $(ARGUMENTS)
 	@PYTHONPATH=tests unshare --net python3 -B -m upgrade --old-directory .tools/release-aca739b5 $(ARGUMENTS)
+	@PYTHONPATH=tests unshare --net python3 -B -m upgrade --old-directory .tools/release-19d0f66c $(ARGUMENTS)
 
 bench-build:
 	@scripts/install-dependencies bench
