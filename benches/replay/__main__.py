@@ -1,6 +1,7 @@
 """Measures each workload, and prints its misses, its CPU time and a last line of JSON."""
 
 import json
+import os
 import shutil
 import signal
 import sys
@@ -14,6 +15,7 @@ from harness.host import Host, show_progress
 from scoring import WRONG_OUTCOMES, Miss, Score, format_misses
 
 from .arguments import parse_arguments
+from .causes import LOG_FILTER, print_causes, read_causes, summarize_causes
 from .measure import Recording, Replay, record_traffic, replay_recording, run_workers, start_cluster
 from .process_kinds import CLUSTER_PATTERNS, PRODUCTION_PATTERNS, SHADOW_PATTERNS, classify_process
 from .usage import UsageMonitor
@@ -91,9 +93,12 @@ def measure_workload(name: str, arguments: Namespace) -> dict[str, Any]:
             )
             if arguments.keep:
                 cluster.read_report(replay.run_number, candidate)
+            causes = read_causes(directory, replay.run_number)
             result = summarize_workload(recording, replay, score)
+            result["work_counts"] = summarize_causes(causes)
             title = f"{name} on {binary}" if binary else name
             print_result(title, result, misses, arguments.group_count)
+            print_causes(causes)
             false_verdict_count += result["false_verdict_count"]
     if not arguments.keep:
         shutil.rmtree(directory)
@@ -102,6 +107,7 @@ def measure_workload(name: str, arguments: Namespace) -> dict[str, Any]:
 
 def main() -> int:
     arguments = parse_arguments()
+    os.environ.setdefault("SHADOWTEE_LOG", LOG_FILTER)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     results = {name: measure_workload(name, arguments) for name in arguments.workloads}
     print(json.dumps(results))

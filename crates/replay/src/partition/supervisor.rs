@@ -15,6 +15,7 @@ use super::purge_margin::PurgeMargin;
 use super::{Partition, PartitionPlan};
 use crate::context::RunContext;
 use crate::error::format_error_chain;
+use crate::profile::log_counters;
 use crate::run_log::RunLog;
 use crate::{Host, ReplayError};
 
@@ -89,9 +90,11 @@ impl Supervisor {
         let _buffer_share = self.host.register_partition();
         let mut plan = self.plan.clone();
         let result = tokio::select! {
-            result = self.replay_with_retries(assignment) => result,
-            () = async { while plan.changed().await.is_ok() {} } => return tracing::info!("stopped"),
+            result = self.replay_with_retries(assignment) => Some(result),
+            () = async { while plan.changed().await.is_ok() {} } => None,
         };
+        log_counters();
+        let Some(result) = result else { return tracing::info!("stopped") };
         let phase = match result {
             Ok(()) => {
                 tracing::info!("finished");

@@ -18,6 +18,7 @@ use crate::engine::pair::ExecutorPair;
 use crate::engine::pool::AllowedHistory;
 use crate::engine::spares::SpareLease;
 use crate::engine::window::WindowPlan;
+use crate::profile::attribute_to;
 use crate::routes::hash_value;
 use crate::subject::Subject;
 
@@ -166,7 +167,7 @@ impl<'a> RaceCheck<'a> {
     ) -> Result<[TrialResult; 2], ReplayError> {
         let run = |side: Side| {
             let executor = &pair.executors[side as usize];
-            Box::pin(self.input.run_trial(&self.engine.context, executor, schedule))
+            attribute_to("trial", self.input.run_trial(&self.engine.context, executor, schedule))
         };
         // Each side has to finish its trial, also if the other one needs a fallback.
         let (candidate, control) = futures::join!(run(Side::Candidate), run(Side::Control));
