@@ -88,12 +88,12 @@ def measure_workload(name: str, arguments: Namespace) -> dict[str, Any]:
             show_progress(f"  replaying {len(recording.truth)} requests")
             with run_workers(cluster, binary):
                 replay = replay_recording(cluster, monitor, recording, candidate, arguments.timeout)
+                causes = read_causes(directory, replay.run_number)
             score, misses = cluster.score_verdicts(
                 name, candidate, replay.run_number, recording.truth, is_regressed=is_regressed
             )
             if arguments.keep:
                 cluster.read_report(replay.run_number, candidate)
-            causes = read_causes(directory, replay.run_number)
             result = summarize_workload(recording, replay, score)
             result["work_counts"] = summarize_causes(causes)
             title = f"{name} on {binary}" if binary else name

@@ -4,8 +4,11 @@ import re
 from collections import Counter, defaultdict
 from pathlib import Path
 
+from harness.cluster import wait_until
+
 LOG_FILTER = "warn,shadowtee=info,shadowtee_replay::profile=debug"
-LINE_PATTERN = re.compile(r"run=(\d+) .* cause=/(\S+) count=(\d+) steps=(\d+) seconds=(\S+)")
+LINE_PATTERN = re.compile(r" cause=/(\S+) count=(\d+) steps=(\d+) seconds=(\S+)")
+END_PATTERN = re.compile(r"supervisor: (finished|stopped|failed)")
 # The innermost causes that use executors. An execution is one of both sides, and the others of one.
 WORK_NAMES = ("execution", "trial", "timers", "window_extension", "start", "restart")
 PRINTED_ROW_COUNT = 24
@@ -13,15 +16,23 @@ PRINTED_ROW_COUNT = 24
 Causes = dict[str, dict[str, float]]
 
 
+def read_ended_partitions(directory: Path, run_number: int) -> str | None:
+    """Return the log lines of the run's partitions, if each of those has ended."""
+    log = "".join(path.read_text(errors="replace") for path in directory.rglob("*.log"))
+    lines = re.findall(rf"(partition{{run={run_number} .*?}}): (.*)", log)
+    started = {partition for partition, text in lines if ": replaying from " in text}
+    ended = {partition for partition, text in lines if END_PATTERN.search(text)}
+    return "\n".join(text for _, text in lines) + "\n" if started <= ended else None
+
+
 def read_causes(directory: Path, run_number: int) -> Causes:
     """Return the counters of each chain of causes that ends in work or in a wait."""
+    log = wait_until("the partitions' ends", lambda: read_ended_partitions(directory, run_number))
     causes: defaultdict[str, Counter[str]] = defaultdict(Counter)
-    for path in directory.rglob("*.log"):
-        lines = LINE_PATTERN.findall(path.read_text(errors="replace"))
-        for run, chain, count, step_count, seconds in lines:
-            if int(run) == run_number and chain.split("/")[-1].startswith((*WORK_NAMES, "wait_")):
-                counters = {"count": int(count), "step_count": int(step_count)}
-                causes[chain].update(counters | {"milliseconds": round(float(seconds) * 1000)})
+    for chain, count, step_count, seconds in LINE_PATTERN.findall(log):
+        if chain.split("/")[-1].startswith((*WORK_NAMES, "wait_")):
+            counters = {"count": int(count), "step_count": int(step_count)}
+            causes[chain].update(counters | {"milliseconds": round(float(seconds) * 1000)})
     return {chain: dict(counters) for chain, counters in causes.items()}
 
 
