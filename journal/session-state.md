@@ -81,3 +81,19 @@ Once a session has needed the rows, every repetition of that engine keeps them, 
 After a failover, 20 mismatches made the control execute the session's 100 earlier requests 2,100 times. A backoff for each route was not built, because it would skip
 the repetition for a session whose candidate does need its memory, and blame it. A request now skips it only if its control is exact, and it differs in the same fields as a
 mismatch of its own session and route. That leaves 200 executions.
+
+## What a repetition proves
+
+With two partitions, `delivery` spent 14% to 60% of its CPU time on repeated sessions, although it keeps nothing in memory. Three of four visits rotate their cookie, and so move.
+One repetition that was better by chance made the engine repeat all of them, and restart the serving pair for each.
+
+| Option | Result |
+|---|---|
+| Never repeat eagerly | 4.1 instead of 1.4 requests/s after four minutes. A service that does need it then pays a restart and the whole session for each request. |
+| A flag for each route | Not built. A session must be repeated before its first request on new processes, whatever that one's route is. |
+| More confirmations before the flag is set | Not built. A choice between two values passes any fixed number of them in a long run. |
+| **A credit of 8 eager repetitions, which each further proof multiplies by 8** | A coincidence costs 8 repetitions. A service with memory proves it about 7 times for a million sessions. |
+| **The repetition follows the search** | Another state is the likelier cause of a deviation, and costs one execution. |
+| **A backoff for each route and deviation, shared by a worker's partitions** | It was rejected for REPEAT-2, since it can blame a candidate that needs its memory. That now needs 5 real mismatches in the same fields of the route first, which fail the gate anyway. |
+
+The chain of restarts had a cause of its own: a session recorded the current processes as used when it checked them, so after each restart it needed another.

@@ -51,6 +51,10 @@ pub(super) struct Placement {
     pub is_incomplete: bool,
     /// Hashes of the route and fields of each mismatch that a repetition of the missing requests has not changed.
     pub known_mismatches: HashSet<u64>,
+    /// How many of its requests have needed a repetition of the missing ones.
+    pub repetition_count: u32,
+    /// Whether a restart has ended processes that had executed some of its requests.
+    pub has_lost_processes: bool,
 }
 
 #[derive(Clone, Default)]
@@ -87,10 +91,15 @@ pub(crate) struct SessionMemory {
 
 impl Placement {
     /// Takes account of the `current` processes of the serving pair.
-    pub fn record_processes(&mut self, current: Processes) {
+    pub fn check_processes(&mut self, current: Processes) {
         if self.current.replace(current).is_some_and(|previous| previous != current) {
-            self.is_incomplete = true;
+            (self.is_incomplete, self.has_lost_processes) = (true, true);
         }
+    }
+
+    /// Like [`Self::check_processes`], when those execute one of the session's requests.
+    pub fn record_processes(&mut self, current: Processes) {
+        self.check_processes(current);
         self.processes.retain(|processes| !current.replaces(processes));
         self.processes.push(current);
     }
