@@ -44,7 +44,8 @@ SUITE_GROUPS = [
             "faults": f"{ISOLATED} {PYTHON} -m faults --size short --program {PROGRAM}",
             "formats": f"{ISOLATED} SHADOWTEE_LOG=error {PYTHON} -m formats --program {PROGRAM}",
             "scoring": f"PYTHONPATH=tests/accuracy {PYTHON} -m unittest test_scoring",
-            "bench-units": f"PYTHONPATH=benches {PYTHON} -m unittest replay.test_usage",
+            "bench-units": f"PYTHONPATH=benches {PYTHON} -m unittest replay.test_usage"
+            " fleet.test_scoring",
         },
     ),
 ]

@@ -89,7 +89,7 @@ def check_peak(results: Results) -> Outcome:
 
 def check_checkout_run(results: Results, phase: Phase, figures: dict[str, Any]) -> Outcome:
     """Checks the verdicts that a run of the checkout has."""
-    topology, score = results.topology, figures["score"]
+    topology = results.topology
     path = ["runs", figures["run"], "compared"]
     rate, final_rate = (
         results.compute_rate(phase.name, *path, timeline="checkout_timeline", start_ratio=ratio)
@@ -101,7 +101,12 @@ def check_checkout_run(results: Results, phase: Phase, figures: dict[str, Any]) 
     }
     figures = figures | {"compared_per_second": rate, "final_compared_per_second": final_rate}
     figures["per_100000_requests_per_second"] = results.compute_costs(phase.name, rate, roles)
-    return figures, {
+    return figures, check_score(figures)
+
+
+def check_score(figures: dict[str, Any]) -> dict[str, bool]:
+    score = figures["score"]
+    return {
         "the verdicts are correct": score["correct_ratio"] >= MIN_CORRECT_RATIO
         and score["min_recall"] >= MIN_RECALL,
         "no verdict is wrong": score["outcomes"].keys().isdisjoint(WRONG_OUTCOMES),
@@ -119,6 +124,15 @@ def check_checkout(results: Results) -> Outcome:
         "the ledger agrees with the generator": ledger["copied"] == traffic["request_count"],
         "everything is compared": ledger["compared"] == traffic["request_count"],
         "the run kept up": (figures["finish_seconds"] or float("inf")) <= MAX_FINISH_SECONDS,
+    }
+
+
+def check_whole_replay(results: Results) -> Outcome:
+    figures = results.observer["checkout"]["replays"]["checkout_replay"]
+    request_count = results.observer["checkout"]["traffic"]["request_count"]
+    return figures, check_score(figures) | {
+        "the run finished": figures["finish_seconds"] is not None,
+        "everything is compared": figures["ledger"]["compared"] == request_count,
     }
 
 
@@ -285,6 +299,7 @@ def main() -> None:
         "tokens": check_tokens,
         "peak": check_peak,
         "checkout": check_checkout,
+        "checkout_replay": check_whole_replay,
         "burst": check_burst,
         "loss": check_loss,
         "overload": check_overload,

@@ -12,6 +12,7 @@ from fleet.topology import CHECKOUT_PORTS, ECHO_PORTS, Ports, Topology, get_list
 
 CHECKOUT_POLICY_FILE = Path(__file__).resolve().parents[2] / "examples/checkout/policy.toml"
 PROBE_POLICY = '[inbound."POST /probes/{probe_id}"]\nkeep = ["path.probe_id"]\n'
+DEFAULT_RING_BYTES = "64 MiB"
 SNAPSHOT_PORT = 7412
 DATABASE_PORT = 5433
 # The ports of each provider and of its recorder.
@@ -23,7 +24,6 @@ CHECKOUT_ENVIRONMENT = {
     "SMS_URL": f"http://127.0.0.1:{PROVIDER_PORTS['sms'][1]}",
     "PROVIDER_API_KEY": "unused",
 }
-CHECKOUT_SHARD_COUNT = 2
 CHECKOUT_DATASET = ["--customer-count=200000", "--restaurant-count=2000"]
 
 
@@ -50,7 +50,9 @@ def format_nodes(ports: Ports, controllers: list[str], logs: list[str], workers:
     return text
 
 
-def format_gateway(host: str, ports: Ports, upstream_host: str, ring_bytes: str) -> str:
+def format_gateway(
+    host: str, ports: Ports, upstream_host: str, ring_bytes: str = DEFAULT_RING_BYTES
+) -> str:
     return f"""[agent."{host}"]
 [gateway."{host}"]
 listen = "{get_listen_address(host, ports.gateway)}"
@@ -86,7 +88,8 @@ def format_checkout_config(topology: Topology, production: str, worker_count: in
         topology.checkout_partition_count * worker_count // len(topology.checkout_workers)
     )
     program = json.dumps(str(topology.get_program("shadowtee-example")))
-    text = format_common_sections(f"{topology.data_directory}/checkout", CHECKOUT_SHARD_COUNT)
+    shard_count = topology.checkout_shard_count
+    text = format_common_sections(f"{topology.data_directory}/checkout", shard_count)
     text += f"""[database]
 source_url = "{CHECKOUT_ENVIRONMENT["DATABASE_URL"]}"
 addresses = ["127.0.0.1:{DATABASE_PORT}"]
@@ -98,7 +101,7 @@ origins = ["{CHECKOUT_ENVIRONMENT["PAYMENT_URL"]}", "{CHECKOUT_ENVIRONMENT["SMS_
 [replay]
 candidate = "v2"
 control = "v1"
-sandboxes_per_shard = {partition_count // CHECKOUT_SHARD_COUNT}
+sandboxes_per_shard = {partition_count // shard_count}
 [agent."{production}"]
 idle_priority = false
 """
@@ -122,7 +125,7 @@ agent = "{production}"
         CHECKOUT_PORTS, [topology.observer], topology.checkout_logs, topology.checkout_workers
     )
     for host in topology.gateways:
-        text += format_gateway(host, CHECKOUT_PORTS, production, "4 MiB")
+        text += format_gateway(host, CHECKOUT_PORTS, production)
     return text
 
 
@@ -165,14 +168,21 @@ def main() -> None:
     add("--checkout-production", metavar="HOST", help="without it, the checkout is not run")
     add("--checkout-logs", nargs="+", default=[], metavar="HOST")
     add("--checkout-workers", nargs="+", default=[], metavar="HOST")
-    add("--checkout-partition-count", type=int, default=CHECKOUT_SHARD_COUNT)
+    add("--checkout-shard-count", type=int, default=2)
+    add("--checkout-partition-count", type=int, default=0, help="with 0, each run chooses")
     add("--checkout-rate", type=int, default=4000, help="requests/s over all gateways")
     add("--peak-rate", type=int, default=1334, help="requests/s for each gateway")
     add("--burst-rate", type=int, default=4000, help="requests/s for each gateway")
     add("--phases", nargs="+", default=FLEET_PHASES, choices=[phase.name for phase in PHASES])
     add("--generator-cpus", nargs="+", type=int, default=[], help="without it, generators sleep")
-    add("--ring-bytes", default="64 MiB")
+    add("--ring-bytes", default=DEFAULT_RING_BYTES)
     options = vars(parser.parse_args())
+    phases = [phase for phase in PHASES if phase.name in options["phases"]]
+    if any(phase.worker_count for phase in phases):
+        if "checkout_replay" in options["phases"]:
+            parser.error("--phases has both checkout_replay and checkout_replay_N")
+        if not options["checkout_partition_count"]:
+            parser.error("the phases checkout_replay_N need --checkout-partition-count")
     directory, ring_bytes = options.pop("directory"), options.pop("ring_bytes")
     write_fleet(Topology(**options), directory, ring_bytes)
 

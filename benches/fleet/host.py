@@ -1,13 +1,20 @@
 """Runs one host's part of the scenario. Start it on every host, with the same `--start-time`."""
 
 import argparse
+import gzip
 import json
+import re
 import resource
+import socket
+import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from threading import Event
 from typing import Any
+
+from replay.causes import sum_causes
 
 from fleet.machine import Machine
 from fleet.observer import run_observer
@@ -20,11 +27,13 @@ from fleet.roles import (
     run_worker,
 )
 from fleet.schedule import get_end_time, plan_phases, sleep_until
-from fleet.topology import Topology
+from fleet.topology import ECHO_PORTS, Topology
 
-RESULT_FILE = "result.json"
-# The nodes keep running this long after the last phase, while the observer reads its reports.
-REPORT_SECONDS = 15
+RESULT_FILE = "result.json.gz"
+# After the last phase, the nodes run until the observer has its reports, or for at most this long.
+MAX_REPORT_SECONDS = 900
+USAGE_INTERVAL_SECONDS = 2
+PARTITION_EVENT_PATTERN = re.compile(r"run=(\d+) .*: (finished|stopped|retrying|starting again)\b")
 LOG_EXCERPT_BYTES = 8 << 10
 
 Role = Callable[[Machine, Phases], dict[str, Any]]
@@ -50,28 +59,58 @@ def start_roles(machine: Machine) -> list[Role]:
     return [role for role, is_assigned in roles if is_assigned]
 
 
-def record_usage(machine: Machine, phases: Phases) -> dict[str, Any]:
-    """Reads the usage at 40% and 90% of each phase. By 40% of `peak`, replay has begun."""
-    usage = {}
-    for phase in phases.values():
-        sleep_until(phase.start_time + phase.seconds * 0.4)
-        before = machine.read_usage()
-        sleep_until(phase.start_time + phase.seconds * 0.9)
-        usage[phase.name] = [before, machine.read_usage()]
-    return {"usage": usage}
+def record_usage(machine: Machine, end_event: Event) -> list[dict[str, Any]]:
+    samples = [machine.read_usage()]
+    while not end_event.wait(USAGE_INTERVAL_SECONDS):
+        samples.append(machine.read_usage())
+    return [*samples, machine.read_usage()]
+
+
+def wait_for_observer(machine: Machine, deadline: float) -> None:
+    """The observer's echo service listens until the observer has read its last report."""
+    address = machine.topology.observer, ECHO_PORTS.service
+    while machine.name != machine.topology.observer and time.time() < deadline:
+        try:
+            socket.create_connection(address, timeout=5).close()
+        except ConnectionRefusedError:
+            return
+        except OSError as error:
+            print(f"cannot reach the observer at {address}: {error}", file=sys.stderr)
+        time.sleep(3)
+
+
+def list_partition_events(machine: Machine) -> dict[str, dict[str, list[float]]]:
+    """Returns the times at which this host's workers logged each event, by `DEPLOYMENT RUN`."""
+    events: dict[str, dict[str, list[float]]] = {}
+    for path in machine.directory.glob("*-worker.log"):
+        for line_time, line in machine.list_log_lines(path.stem, "run="):
+            if match := PARTITION_EVENT_PATTERN.search(line):
+                run = f"{path.stem.removesuffix('-worker')} {match[1]}"
+                events.setdefault(run, {}).setdefault(match[2], []).append(line_time)
+    return events
 
 
 def run_scenario(machine: Machine, start_time: float) -> dict[str, Any]:
     phases = plan_phases(machine.topology.phases, start_time)
     result: dict[str, Any] = {"host": machine.name, "start_time": start_time, "errors": []}
-    roles = [record_usage, *start_roles(machine)]
-    with ThreadPoolExecutor(len(roles)) as pool:
-        for future in [pool.submit(role, machine, phases) for role in roles]:
-            if error := future.exception():
-                result["errors"].append(repr(error))
-            else:
-                result |= future.result()
-    sleep_until(get_end_time(phases) + REPORT_SECONDS)
+    roles, end_event = start_roles(machine), Event()
+    with ThreadPoolExecutor(len(roles) + 1) as pool:
+        usage = pool.submit(record_usage, machine, end_event)
+        try:
+            for future in [pool.submit(role, machine, phases) for role in roles]:
+                if error := future.exception():
+                    result["errors"].append(repr(error))
+                else:
+                    result |= future.result()
+            sleep_until(get_end_time(phases))
+            wait_for_observer(machine, get_end_time(phases) + MAX_REPORT_SECONDS)
+        finally:
+            end_event.set()
+    result |= {"usage": usage.result(), "partition_events": list_partition_events(machine)}
+    result["causes"] = {}
+    for deployment, run in map(str.split, result["partition_events"]):
+        lines = machine.list_log_lines(f"{deployment}-worker", f"run={run} ")
+        result["causes"][f"{deployment} {run}"] = sum_causes("\n".join(line for _, line in lines))
     ended = [name for name, process in machine.processes.items() if process.poll() is not None]
     return result | {"ended_processes": ended}
 
@@ -103,7 +142,9 @@ def main() -> None:
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     with Machine(arguments.name, topology, arguments.directory.resolve()) as machine:
         result = run_scenario(machine, arguments.start_time)
-        (arguments.output_directory / RESULT_FILE).write_text(json.dumps(result))
+        (arguments.output_directory / RESULT_FILE).write_bytes(
+            gzip.compress(json.dumps(result).encode())
+        )
         copy_log_excerpts(machine, arguments.output_directory)
 
 

@@ -8,8 +8,11 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from datetime import datetime
 from pathlib import Path
 from typing import Any
+
+from replay.causes import LOG_FILTER
 
 from fleet.topology import Topology
 from tests.harness.host import Host
@@ -26,6 +29,8 @@ class Machine(Host):
         self.topology = topology
         self.fleet_directory = fleet_directory
         self.processes: dict[str, subprocess.Popen[str]] = {}
+        # The kind and the last known CPU time of each process, including those that have exited.
+        self.tick_counts: dict[int, tuple[str, int]] = {}
 
     def start_process(self, name: str, *command: Any, **options: Any) -> None:
         self.processes[name] = self.start(name, *command, stop_signal=signal.SIGKILL, **options)
@@ -38,7 +43,8 @@ class Machine(Host):
 
     def start_node(self, config: str, role: str) -> None:
         name = f"{config.partition('/')[0]}-{role}"
-        self.start_process(name, *self.build_command(config, role, "--name", self.name))
+        command = self.build_command(config, role, "--name", self.name)
+        self.start_process(name, *command, environment={"SHADOWTEE_LOG": LOG_FILTER})
 
     def query(self, config: str, *arguments: Any) -> Any:
         """Returns a command's JSON output, or None if the cluster does not answer."""
@@ -48,23 +54,39 @@ class Machine(Host):
             return json.loads(result.stdout or "null")
         return None
 
+    def list_log_lines(self, process: str, text: str) -> list[tuple[float, str]]:
+        """Returns each line with `text` that `process` has logged, with its Unix time."""
+        lines = (self.directory / f"{process}.log").read_text(errors="replace").splitlines()
+        return [
+            (datetime.fromisoformat(line.split()[0]).timestamp(), line)
+            for line in lines
+            if text in line and line[:4].isdigit()
+        ]
+
     def read_usage(self) -> dict[str, Any]:
         """Returns cumulative CPU seconds and network bytes, and each process's peak memory."""
-        cpu_seconds: Counter[str] = Counter()
         peak_mib = {}
         for name, process in list(self.processes.items()):
             for pid in list_process_tree(process.pid):
                 with suppress(FileNotFoundError, ProcessLookupError):
-                    program, tick_count = read_cpu_ticks(pid)
-                    cpu_seconds[name if pid == process.pid else f"{name}/{program}"] += tick_count
+                    program, tick_count, _ = read_cpu_ticks(pid)
+                    kind = name if pid == process.pid else f"{name}/{program}"
+                    self.tick_counts[pid] = kind, tick_count
             with suppress(FileNotFoundError, IndexError):
                 status = Path(f"/proc/{process.pid}/status").read_text()
                 peak_mib[name] = int(status.split("VmHWM:")[1].split()[0]) // 1024
-        user, nice, system, _, io_wait, irq, softirq, steal = map(
+        cpu_seconds: Counter[str] = Counter()
+        for kind, tick_count in self.tick_counts.values():
+            cpu_seconds[kind] += tick_count
+        for pid in list_process_tree(os.getpid()):
+            with suppress(FileNotFoundError, ProcessLookupError):
+                cpu_seconds["hosts' programs"] += sum(read_cpu_ticks(pid)[1:])
+        user, nice, system, idle, io_wait, irq, softirq, steal = map(
             int, Path("/proc/stat").read_text().split()[1:9]
         )
         cpu_seconds["hosts"] = user + nice + system + irq + softirq
         cpu_seconds["hosts' I/O wait"], cpu_seconds["hosts' steal time"] = io_wait, steal
+        cpu_seconds["hosts' idle time"] = idle
         devices = [line.split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
         return {
             "time": time.time(),
@@ -84,10 +106,11 @@ def list_process_tree(pid: int) -> Iterator[int]:
                     yield from list_process_tree(int(child))
 
 
-def read_cpu_ticks(pid: int) -> tuple[str, int]:
-    """Returns the name of the process's program, and its user and system time."""
+def read_cpu_ticks(pid: int) -> tuple[str, int, int]:
+    """Returns the process's program, its CPU time, and that of the children that it has reaped."""
     head, _, tail = Path(f"/proc/{pid}/stat").read_text().rpartition(")")
-    return head.partition("(")[2], sum(map(int, tail.split()[11:13]))
+    user, system, children_user, children_system = map(int, tail.split()[11:15])
+    return head.partition("(")[2], user + system, children_user + children_system
 
 
 def retry_until(deadline: float, action: Callable[[], Any], description: str) -> Any:

@@ -5,8 +5,9 @@ import subprocess
 import time
 from collections import Counter
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from datetime import UTC, datetime
+from threading import Event
 from typing import Any
 
 from fleet.configure import CHECKOUT_DATASET
@@ -15,6 +16,7 @@ from fleet.probes import PROBE_ROUTE, send_customer_probes, send_sessions
 from fleet.roles import Phases, start_echo_gateway
 from fleet.schedule import (
     LOSS_SECONDS,
+    MAX_OVERRUN_SECONDS,
     SCALE_DOWN_SECONDS,
     Phase,
     get_checkout_phase,
@@ -32,7 +34,9 @@ from tests.accuracy.scoring import (
 
 # A run covers this much time without traffic on each side of its phase.
 RUN_MARGIN_SECONDS = 3
-LEDGER_INTERVAL_SECONDS = 2
+LEDGER_INTERVAL_SECONDS = 1
+PROGRESS_INTERVAL_SECONDS = 3
+REPORT_TIMEOUT_SECONDS = 300
 STATUS_INTERVAL_SECONDS = 0.2
 RECOVERY_POLL_SECONDS = 25
 MAX_MISS_GROUP_COUNT = 10
@@ -41,6 +45,23 @@ REPORT_KEYS = ["ledger", "verdicts", "inconclusive_reasons", "verdict_delay"]
 
 def format_time(wall_time: float) -> str:
     return datetime.fromtimestamp(wall_time, UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+def select_truth(truth: Truth, compared_ids: set[str]) -> Truth:
+    """Returns the truth about the compared requests of the checkout.
+
+    A session's `get_order` follows its checkout. If that was dropped, the candidate reads
+    production's order, which has no regression.
+    """
+    selected = {}
+    for request_id in compared_ids:
+        request = truth[request_id]
+        session, _, index = request_id.rpartition("-")
+        lacks_write = (
+            request.route == "get_order" and f"{session}-{int(index) - 1}" not in compared_ids
+        )
+        selected[request_id] = request.remove_regressions() if lacks_write else request
+    return selected
 
 
 def run_observer(machine: Machine, phases: Phases) -> dict[str, Any]:
@@ -53,33 +74,48 @@ class Observer:
         self.phases = phases
         self.start_time = min(phase.start_time for phase in phases.values())
         self.end_time = get_end_time(phases)
+        self.deadline = self.end_time + MAX_OVERRUN_SECONDS
+        self.end_event = Event()
+        # For each gateway host, when the ledger first had each count of saved and dropped copies.
+        self.settlement_times: dict[str, dict[int, float]] = {}
 
     def run(self) -> dict[str, Any]:
         """Runs every task concurrently. A task that fails has the result `{"error": TEXT}`."""
         start_echo_gateway(self.machine, "echo/wrong-key.toml")
         tasks: dict[str, Callable[[], Any]] = {
             "apply": lambda: self.apply_settings("echo"),
-            "timeline": lambda: self.poll_ledger("echo", self.end_time),
             "tokens": self.observe_tokens,
             "peak": lambda: self.observe_run(self.phases["peak"]),
             "burst": self.observe_burst,
             "loss": lambda: self.observe_run(self.phases["loss"]),
             "replay": self.observe_replay,
         }
-        names = [name for name in tasks if name in ["apply", "timeline", *self.phases]]
+        names = [name for name in tasks if name in ["apply", *self.phases]]
+        pollers: dict[str, Callable[[], Any]] = {
+            "timeline": lambda: self.poll_ledger("echo"),
+            "waits": lambda: self.poll_waits("echo"),
+        }
         if "loss" in self.phases:
             tasks["recovery"] = self.poll_recovery
             names.append("recovery")
         if self.machine.topology.checkout_production:
             tasks["checkout"] = self.observe_checkout
-            tasks["checkout_timeline"] = lambda: self.poll_ledger("checkout", self.end_time)
-            names += ["checkout", "checkout_timeline"]
-        with ThreadPoolExecutor(len(names)) as pool:
-            futures = {name: pool.submit(tasks[name]) for name in names}
+            pollers["checkout_timeline"] = lambda: self.poll_ledger("checkout")
+            pollers["checkout_waits"] = lambda: self.poll_waits("checkout")
+            names.append("checkout")
+        with ThreadPoolExecutor(len(names) + len(pollers)) as pool:
+            futures = {name: pool.submit(poller) for name, poller in pollers.items()}
+            try:
+                futures |= {name: pool.submit(tasks[name]) for name in names}
+                wait([futures[name] for name in names])
+                sleep_until(self.end_time)
+            finally:
+                self.end_event.set()
         results = {
             name: {"error": repr(future.exception())} if future.exception() else future.result()
             for name, future in futures.items()
         }
+        results["capture_finish_times"] = self.list_capture_finish_times()
         return results | {"ledger": self.read_final_ledger()}
 
     def apply_settings(self, deployment: str) -> None:
@@ -91,18 +127,57 @@ class Observer:
         )
 
     def run_command(self, config: str, *arguments: Any) -> str:
-        timeout = max(self.end_time - time.time(), 0) + RECOVERY_POLL_SECONDS
+        timeout = max(self.deadline - time.time(), RECOVERY_POLL_SECONDS)
         return self.machine.run(*self.machine.build_command(config, *arguments), timeout=timeout)
 
-    def poll_ledger(self, deployment: str, end_time: float) -> list[dict[str, Any]]:
+    def read_report(self, deployment: str, run: str) -> Any:
+        """Retries, since a fault of a later phase may have paused the log."""
+        return retry_until(
+            time.time() + REPORT_TIMEOUT_SECONDS,
+            lambda: self.machine.query(deployment, "report", "--run", run),
+            f"the report of run {run}",
+        )
+
+    def poll_ledger(self, deployment: str) -> list[dict[str, Any]]:
         samples = []
         sleep_until(self.start_time)
-        while (now := time.time()) < end_time:
+        while not self.end_event.wait(LEDGER_INTERVAL_SECONDS):
             if ledger := self.machine.query(deployment, "ledger"):
-                keys = ["copied", "saved", "in_flight", "dropped"]
+                keys, now = ["copied", "saved", "in_flight", "dropped"], time.time()
                 cluster = {key: ledger["cluster"][key] for key in keys}
-                samples.append({"time": time.time(), "runs": ledger["runs"]} | cluster)
-            sleep_until(now + LEDGER_INTERVAL_SECONDS)
+                samples.append({"time": now, "runs": ledger["runs"]} | cluster)
+                for producer in ledger["producers"].values() if deployment == "echo" else ():
+                    count = producer["ledger"]["saved"] + sum(
+                        producer["ledger"]["dropped"].values()
+                    )
+                    self.settlement_times.setdefault(producer["node_name"], {}).setdefault(
+                        count, now
+                    )
+        return samples
+
+    def list_capture_finish_times(self) -> dict[str, float]:
+        """Returns when the log had the last copy of `peak` from each gateway host."""
+        if not (phase := self.phases.get("peak")):
+            return {}
+        later = [it for it in self.phases.values() if it.start_time > phase.start_time]
+        end_time = min(
+            (it.start_time - 1 for it in later if it.load and it.is_copying), default=float("inf")
+        )
+        return {
+            name: max((value for value in times.values() if value < end_time), default=end_time)
+            for name, times in self.settlement_times.items()
+            if name in self.machine.topology.gateways
+        }
+
+    def poll_waits(self, deployment: str) -> dict[str, list[tuple[float, str]]]:
+        """Samples what each run waits for, as `status` reports it."""
+        samples: dict[str, list[tuple[float, str]]] = {}
+        sleep_until(self.start_time)
+        while not self.end_event.wait(PROGRESS_INTERVAL_SECONDS):
+            for progress in (self.machine.query(deployment, "status") or {}).get("runs", []):
+                samples.setdefault(str(progress["run"]), []).append(
+                    (time.time(), progress["waiting_for"])
+                )
         return samples
 
     def read_final_ledger(self) -> Any:
@@ -152,7 +227,7 @@ class Observer:
             finish_seconds = None
         if phase.name == "loss":
             sleep_until(self.end_time)
-        report = self.machine.query("echo", "report", "--run", run)
+        report = self.read_report("echo", run)
         result = {"run": run, "finish_seconds": finish_seconds}
         return result | {key: report[key] for key in REPORT_KEYS}
 
@@ -193,7 +268,7 @@ class Observer:
         time_range.append(f"--to={format_time(source.end_time)}")
         run = str(json.loads(self.run_command("echo", "run", "start", *time_range, "--json"))["id"])
         sleep_until(phase.end_time)
-        report = self.machine.query("echo", "report", "--run", run)
+        report = self.read_report("echo", run)
         return {"run": run} | {key: report[key] for key in REPORT_KEYS}
 
     def observe_checkout(self) -> dict[str, Any]:
@@ -213,20 +288,21 @@ class Observer:
         program = machine.topology.get_program("shadowtee-example")
         traffic = json.loads(machine.run(program, "traffic", *options))
         run = str(started["id"])
-        result = {"traffic": traffic, "finish_seconds": self.stop_checkout_run(run)}
+        result = {"run": run, "traffic": traffic, "finish_seconds": self.stop_checkout_run(run)}
+        replays = {
+            item.name: self.replay_checkout(item, run)
+            for item in self.phases.values()
+            if item.name.startswith("checkout_replay")
+        }
+        # Scoring loads the log, so it follows the last replay.
         journal = map(json.loads, (machine.directory / "traffic.jsonl").read_text().splitlines())
         truth = {
             record["request_id"]: build_checkout_truth(record["step"], record["regressions"])
             for record in journal
         }
-        replay_phases = [item for item in self.phases.values() if item.worker_count]
-        with ThreadPoolExecutor(len(replay_phases) + 1) as pool:
-            replays = {
-                item.name: pool.submit(self.replay_checkout, item, run, truth)
-                for item in replay_phases
-            }
-            result |= self.score_checkout_run(run, truth)
-        return result | {"replays": {name: future.result() for name, future in replays.items()}}
+        for item in [result, *replays.values()]:
+            item |= self.score_checkout_run(item["run"], truth)
+        return result | {"replays": replays}
 
     def stop_checkout_run(self, run: str) -> float | None:
         """Returns how long the run took to finish, or None if it had to be cancelled."""
@@ -237,7 +313,7 @@ class Observer:
                 for item in self.phases.values()
                 if item.worker_count
             ),
-            default=self.end_time + RECOVERY_POLL_SECONDS,
+            default=self.deadline,
         )
         command = self.machine.build_command("checkout", "run", "stop", run, "--wait")
         try:
@@ -247,28 +323,37 @@ class Observer:
             return None
         return time.time() - stop_time
 
-    def replay_checkout(self, phase: Phase, live_run: str, truth: Truth) -> dict[str, Any]:
-        """Replays the range of `live_run` at maximum pace, until the end of `phase`."""
+    def replay_checkout(self, phase: Phase, live_run: str) -> dict[str, Any]:
+        """Replays the range of `live_run` at maximum pace.
+
+        A phase with a `worker_count` cancels the run at its end. Any other waits for it to finish.
+        """
         sleep_until(phase.start_time)
-        options = [f"--range-of={live_run}", "--json"]
-        started = self.run_command(f"checkout/{phase.name}.toml", "run", "start", *options)
-        run = str(json.loads(started)["id"])
-        sleep_until(phase.end_time)
+        config = f"checkout/{phase.name}.toml" if phase.worker_count else "checkout"
+        start_time = time.time()
+        started = self.run_command(config, "run", "start", f"--range-of={live_run}", "--json")
+        run, finish_seconds = str(json.loads(started)["id"]), None
+        end_time = phase.end_time if phase.worker_count else start_time + MAX_OVERRUN_SECONDS
+        while finish_seconds is None and time.time() < end_time:
+            time.sleep(LEDGER_INTERVAL_SECONDS)
+            runs = self.machine.query("checkout", "run", "list") or []
+            if any((str(item["id"]), item["state"]) == (run, "finished") for item in runs):
+                finish_seconds = time.time() - start_time
         self.run_command("checkout", "run", "stop", run, "--cancel")
-        return self.score_checkout_run(run, truth)
+        return {"run": run, "start_time": start_time, "finish_seconds": finish_seconds}
 
     def score_checkout_run(self, run: str, truth: Truth) -> dict[str, Any]:
         """Scores the requests that have a verdict. `fleet.check` compares their count."""
-        output = self.run_command("checkout", "report", f"--run={run}", "--format=jsonl")
+        command = self.machine.build_command("checkout", "report", f"--run={run}", "--format=jsonl")
+        output = self.machine.run(*command, timeout=REPORT_TIMEOUT_SECONDS)
         lines = list(map(json.loads, output.splitlines()))
-        request_ids = (line["headers"]["x-request-id"] for line in lines)
-        compared_truth = {request_id: truth[request_id] for request_id in request_ids}
+        compared_truth = select_truth(truth, {line["headers"]["x-request-id"] for line in lines})
         score = Score()
         misses = score.add_service("checkout", CHECKOUT_REGRESSIONS, compared_truth, lines)
-        report = self.machine.query("checkout", "report", "--run", run)
+        report = self.read_report("checkout", run)
         stages: Counter[str] = sum(
             (Counter(item["stages"]) for item in report["routes"]), Counter()
         )
-        result = {"run": run, "score": score.summarize(), "stages": stages}
+        result: dict[str, Any] = {"score": score.summarize(), "stages": stages}
         result["misses"] = format_misses(misses, MAX_MISS_GROUP_COUNT)
         return result | {key: report[key] for key in REPORT_KEYS}

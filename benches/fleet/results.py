@@ -1,5 +1,6 @@
 """The result files of one scenario, and the figures that are derived from them."""
 
+import gzip
 import json
 import statistics
 from collections import defaultdict
@@ -13,7 +14,8 @@ from fleet.topology import Topology
 
 class Results:
     def __init__(self, topology: Topology, directory: Path) -> None:
-        documents = [json.loads(path.read_text()) for path in directory.glob(f"*/{RESULT_FILE}")]
+        paths = directory.glob(f"*/{RESULT_FILE}")
+        documents = [json.loads(gzip.decompress(path.read_bytes())) for path in paths]
         names = set(topology.list_hosts())
         self.topology = topology
         self.hosts = {result["host"]: result for result in documents if result["host"] in names}
@@ -61,10 +63,15 @@ class Results:
         times, values = zip(*points, strict=True)
         return round(statistics.linear_regression(times, values).slope)
 
+    def find_usage(self, host: str, wall_time: float) -> Any:
+        """Returns the sample of `host` that is nearest to `wall_time`."""
+        return min(self.hosts[host]["usage"], key=lambda usage: abs(usage["time"] - wall_time))
+
     def compute_costs(
         self, phase: str, rate: float, roles: dict[str, list[str]] | None = None
     ) -> dict[str, Any]:
-        """Returns cores and sent MB/s per 100,000 requests/s."""
+        """Returns cores and sent MB/s per 100,000 requests/s, from 40% to 90% of `phase`."""
+        start_time, seconds = self.phases[phase].start_time, self.phases[phase].seconds
         roles = roles or {
             "gateway": self.topology.gateways,
             "log": self.topology.logs,
@@ -75,7 +82,9 @@ class Results:
         sent_mb: dict[str, float] = defaultdict(float)
         for role, names in roles.items():
             for name in filter(self.hosts.__contains__, names):
-                before, after = self.hosts[name]["usage"][phase]
+                before, after = (
+                    self.find_usage(name, start_time + seconds * x) for x in [0.4, 0.9]
+                )
                 scale = 100_000 / rate / (after["time"] - before["time"])
                 sent_mb[role] += (after["sent_bytes"] - before["sent_bytes"]) * scale / 1e6
                 for process, seconds in after["cpu_seconds"].items():
@@ -90,7 +99,7 @@ class Results:
         """Returns the most MiB that any process of each kind has had resident."""
         peak_mib: dict[str, int] = defaultdict(int)
         for host in self.hosts.values():
-            for _, usage in host["usage"].values():
+            for usage in host["usage"]:
                 for process, mib in usage["peak_mib"].items():
                     peak_mib[process] = max(peak_mib[process], mib)
         return peak_mib

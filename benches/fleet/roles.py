@@ -4,7 +4,6 @@ import json
 import os
 import signal
 import time
-from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -115,12 +114,8 @@ def run_log(machine: Machine, phases: Phases) -> dict[str, Any]:
 def list_events(machine: Machine, process: str, text: str, loss: Phase) -> list[tuple[float, str]]:
     """Returns each line with `text` that `process` logged after the loss, and how long after."""
     loss_time = loss.start_time + LOSS_SECONDS
-    lines = (machine.directory / f"{process}.log").read_text().splitlines()
-    events = [
-        (round(datetime.fromisoformat(line.split()[0]).timestamp() - loss_time, 2), line)
-        for line in lines
-        if text in line
-    ]
+    lines = machine.list_log_lines(process, text)
+    events = [(round(line_time - loss_time, 2), line) for line_time, line in lines]
     return [(seconds, line) for seconds, line in events if seconds > 0]
 
 

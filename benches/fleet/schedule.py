@@ -13,6 +13,8 @@ LOSS_SECONDS = SEGMENT_SECONDS
 GENERATOR_STARTUP_SECONDS = 0.5
 # This long before a phase with fewer workers, the others stop. The controller notices after 6 s.
 SCALE_DOWN_SECONDS = 10
+# The observer waits this long past the schedule for a run to finish.
+MAX_OVERRUN_SECONDS = 180
 
 
 @dataclass(frozen=True)
@@ -47,7 +49,9 @@ PHASES = [
     Phase("loss", 40, 45, "peak", run_config="shadowtee.toml"),
     Phase("overload", 30, 20, "burst"),
     Phase("replay", 35, 0, None),
-    Phase("checkout", 150, 50, None),
+    Phase("checkout", 240, 50, None),
+    # It ends when its run has finished.
+    Phase("checkout_replay", 0, 0, None),
     # A run commits little in its first 30 s, while each worker confirms its first differences.
     *(Phase(f"checkout_replay_{n}", 75, 15, None, worker_count=n) for n in [32, 16, 8, 4, 2, 1]),
 ]

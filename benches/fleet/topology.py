@@ -43,6 +43,7 @@ class Topology:
     checkout_production: str | None
     checkout_logs: list[str]
     checkout_workers: list[str]
+    checkout_shard_count: int
     checkout_partition_count: int
     checkout_rate: int
     peak_rate: int

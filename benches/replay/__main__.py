@@ -15,8 +15,17 @@ from harness.host import Host, show_progress
 from scoring import WRONG_OUTCOMES, Miss, Score, format_misses
 
 from .arguments import parse_arguments
-from .causes import LOG_FILTER, print_causes, read_causes, summarize_causes
-from .measure import Recording, Replay, record_traffic, replay_recording, run_workers, start_cluster
+from .causes import LOG_FILTER, print_causes, summarize_causes
+from .live import read_verdict_delay, run_live
+from .measure import (
+    Recording,
+    Replay,
+    read_causes,
+    record_traffic,
+    replay_recording,
+    run_workers,
+    start_cluster,
+)
 from .process_kinds import CLUSTER_PATTERNS, PRODUCTION_PATTERNS, SHADOW_PATTERNS, classify_process
 from .usage import UsageMonitor
 
@@ -81,13 +90,19 @@ def measure_workload(name: str, arguments: Namespace) -> dict[str, Any]:
     with Host(directory) as host, monitor.sample_continuously():
         cluster = start_cluster(host, name, arguments)
         show_progress("  sending traffic")
-        recording = record_traffic(cluster, monitor)
         candidate = "v2" if is_regressed else cluster.service.unchanged_candidate
+        if arguments.live:
+            recording, replay = run_live(cluster, monitor, candidate, arguments.timeout)
+        else:
+            recording = record_traffic(cluster, monitor)
         false_verdict_count = 0
         for binary in arguments.worker_binaries or [None]:
-            show_progress(f"  replaying {len(recording.truth)} requests")
             with run_workers(cluster, binary):
-                replay = replay_recording(cluster, monitor, recording, candidate, arguments.timeout)
+                if not arguments.live:
+                    show_progress(f"  replaying {len(recording.truth)} requests")
+                    replay = replay_recording(
+                        cluster, monitor, recording, candidate, arguments.timeout
+                    )
                 causes = read_causes(directory, replay.run_number)
             score, misses = cluster.score_verdicts(
                 name, candidate, replay.run_number, recording.truth, is_regressed=is_regressed
@@ -99,6 +114,9 @@ def measure_workload(name: str, arguments: Namespace) -> dict[str, Any]:
             title = f"{name} on {binary}" if binary else name
             print_result(title, result, misses, arguments.group_count)
             print_causes(causes)
+            if arguments.live:
+                result["verdict_delay"] = read_verdict_delay(cluster, replay.run_number)
+                print(f"  verdict delay: {result['verdict_delay']}")
             false_verdict_count += result["false_verdict_count"]
     if not arguments.keep:
         shutil.rmtree(directory)

@@ -4,8 +4,6 @@ import re
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from harness.cluster import wait_until
-
 LOG_FILTER = "warn,shadowtee=info,shadowtee_replay::profile=debug"
 LINE_PATTERN = re.compile(r" cause=/(\S+) count=(\d+) steps=(\d+) seconds=(\S+)")
 END_PATTERN = re.compile(r"supervisor: (finished|stopped|failed)")
@@ -25,9 +23,8 @@ def read_ended_partitions(directory: Path, run_number: int) -> str | None:
     return "\n".join(text for _, text in lines) + "\n" if started <= ended else None
 
 
-def read_causes(directory: Path, run_number: int) -> Causes:
+def sum_causes(log: str) -> Causes:
     """Return the counters of each chain of causes that ends in work or in a wait."""
-    log = wait_until("the partitions' ends", lambda: read_ended_partitions(directory, run_number))
     causes: defaultdict[str, Counter[str]] = defaultdict(Counter)
     for chain, count, step_count, seconds in LINE_PATTERN.findall(log):
         if chain.split("/")[-1].startswith((*WORK_NAMES, "wait_")):
