@@ -6,6 +6,7 @@ mod duplicates;
 mod fingerprints;
 mod health;
 mod kill_switch;
+mod load;
 mod lost_verdicts;
 mod methods;
 mod partition_count;
@@ -16,6 +17,7 @@ mod registry;
 mod report;
 mod restarts;
 mod run_progress;
+mod scaling;
 mod snapshot_election;
 mod state;
 
@@ -32,6 +34,7 @@ use shadowtee_rpc::{Router, Status, Transport};
 use tokio::sync::Notify;
 
 pub use crate::duplicates::check_duplicate_shards;
+use crate::load::LoadMonitor;
 use crate::progress::ProgressMonitor;
 use crate::registry::Registry;
 use crate::state::{Command, State};
@@ -59,6 +62,8 @@ struct Controller {
     registry: Mutex<Registry>,
     /// Locked after `registry`.
     progress: Mutex<ProgressMonitor>,
+    /// Locked after `registry`.
+    load: Mutex<LoadMonitor>,
     /// Wakes the reconciler after a change of the metadata.
     changed: Notify,
 }
@@ -89,6 +94,7 @@ pub async fn run(
         transport: transport.clone(),
         registry: Mutex::default(),
         progress: Mutex::default(),
+        load: Mutex::default(),
         changed: Notify::new(),
     });
 

@@ -251,11 +251,14 @@ impl Call {
     async fn replay_run(self, request: ReplayRequest) -> Result<Run, Status> {
         let ReplayRequest { request_id, range_of, spec_of, is_mismatches_only, user } = request;
         let Run { start, end, .. } = self.get_ended_run(range_of).await?;
-        let spec = RunSpec {
+        let mut spec = RunSpec {
             pace: Pace::Maximum,
             mismatches_of: is_mismatches_only.then_some(range_of),
             ..self.controller.get_run(Some(spec_of)).await?.spec
         };
+        if self.controller.read_state(|state| state.automatic_runs.contains(&spec_of)).await? {
+            spec.replay.sandboxes_per_shard = 0;
+        }
         self.start_run(request_id, RunRequest { spec, start: Some(start), end }, Some(user)).await
     }
 
@@ -285,7 +288,8 @@ impl Call {
         let last_log_run_id = open_ids.chain(deleted_ids).max().copied().unwrap_or_default();
         let (now, slot_table) =
             (controller.get_cluster_time().await?, controller.log.get_slot_table());
-        if request.spec.replay.sandboxes_per_shard == 0 {
+        let is_partition_count_automatic = request.spec.replay.sandboxes_per_shard == 0;
+        if is_partition_count_automatic {
             let demand =
                 estimate_demand(&shadowtee_log::sum_ledgers(&shards), request.end.is_none());
             let capacity = controller.registry.lock().sum_partition_capacities(Instant::now());
@@ -323,6 +327,7 @@ impl Call {
             last_log_run_id,
             purged_through,
             masking,
+            is_partition_count_automatic,
         };
         let id = self.propose_audited(action, Command::StartRun(Box::new(new_run))).await?;
         controller.get_run(Some(RunId(id))).await

@@ -3,20 +3,22 @@
 //! Each pass compares what is with what should be, and every step is idempotent or fenced. So a
 //! pass may fail anywhere, and a deposed leader's last pass is harmless.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use shadowtee_capture::{Epoch, SlotRange, SlotTable};
+use shadowtee_capture::{Epoch, SlotRange};
 use shadowtee_cluster::{Assignment, Run, RunChange, WorkerId};
 use shadowtee_log::{
-    Ledger, LogError, PartitionId, PartitionState, ShardStatus, get_segment_duration, sum_ledgers,
+    Ledger, LogError, PartitionId, PartitionState, ShardStatus, TimeRange, get_segment_duration,
+    sum_ledgers,
 };
 use shadowtee_rpc::Status;
 
 use crate::fingerprints::has_lost_fingerprint;
-use crate::placement::{PlacedPartition, plan_moves};
+use crate::placement::{PlacedPartition, plan_moves, plan_relief};
 use crate::registry::Registry;
-use crate::state::{Command, build_partitions};
+use crate::state::{Command, merge_periods};
 use crate::{Controller, convert_log_error};
 
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -31,6 +33,7 @@ impl Controller {
             } else {
                 *self.registry.lock() = Registry::default();
                 *self.progress.lock() = Default::default();
+                *self.load.lock() = Default::default();
             }
             drop(tokio::time::timeout(INTERVAL, self.changed.notified()).await);
         }
@@ -53,17 +56,19 @@ impl Controller {
         let shards: Vec<_> = results.into_iter().flatten().collect();
         let ledger = has_every_shard.then(|| sum_ledgers(&shards));
         self.record_progress(&shards, ledger.as_ref());
+        self.record_load(&shards);
         let results = tokio::join!(
             self.activate_fingerprint(if may_activate { &shards } else { &[] }, has_every_shard),
             self.synchronize_runs(&shards, has_every_shard),
             self.assign_partitions(&shards),
+            self.divide_partitions(&shards),
             async { self.log.announce_producers(&shards).await.map_err(convert_log_error) },
             self.freeze_omissions(&shards, has_every_shard),
             self.record_shard_members(&shards),
             self.settle_lost_verdicts(&shards),
             self.synchronize_kill_switch(&shards),
         );
-        for error in <[_; 8]>::from(results).into_iter().filter_map(Result::err) {
+        for error in <[_; 9]>::from(results).into_iter().filter_map(Result::err) {
             tracing::warn!(%error, "reconciliation failed and will be repeated");
         }
     }
@@ -111,22 +116,24 @@ impl Controller {
             let runs = state.runs.values().filter(|run| run.is_running() || lacks_end(run));
             (runs.cloned().collect::<Vec<_>>(), state.deleted_runs.clone())
         });
-        let slot_table = self.log.get_slot_table();
         for run in &runs {
-            if has_every_shard && run.is_running() && is_ahead_of_log(run, shards, &slot_table) {
-                let slot_table = slot_table.clone();
-                self.propose(Command::ResetPartitions { run: run.id, slot_table }).await?;
+            let statuses = || shards.iter().map(|shard| shard.runs.get(&run.id));
+            let has_every_part = has_every_shard && statuses().all(|status| status.is_some());
+            let log_partitions: BTreeMap<_, _> = statuses()
+                .flatten()
+                .flat_map(|it| &it.partitions)
+                .map(|it| (it.slots, (it.period, it.state.is_finished())))
+                .collect();
+            let periods = Vec::from_iter(log_partitions.iter().map(|(&slots, it)| (slots, it.0)));
+            if has_every_part && run.is_running() && is_ahead_of_log(run, &log_partitions) {
+                self.propose(Command::ReplacePartitions { run: run.id, periods }).await?;
                 continue;
             }
             // This comes first, or else the run would finish with the partitions that a split ends.
-            if run.is_running() && build_partitions(run, &slot_table) != run.partitions {
-                self.propose(Command::SplitPartitions {
-                    run: run.id,
-                    slot_table: slot_table.clone(),
-                })
-                .await?;
+            if run.is_running() && merge_periods(run, &periods) != run.partitions {
+                self.propose(Command::UpdatePartitions { run: run.id, periods }).await?;
+                continue;
             }
-            let statuses = || shards.iter().map(|shard| shard.runs.get(&run.id));
             if statuses().any(|status| status.is_none()) {
                 // Controllers that were restored may have a run that was deleted after the backup.
                 let histories = self.log.get_shard_histories().await.unwrap_or_default();
@@ -146,11 +153,13 @@ impl Controller {
             {
                 self.log.set_run_end(run.id, end).await.map_err(convert_log_error)?;
             }
-            for partition in run.partitions.iter().filter(|partition| !partition.is_finished) {
-                let id = PartitionId { run: run.id, slots: partition.slots };
-                if find_partition(shards, id).is_some_and(|state| state.is_finished()) {
-                    self.propose(Command::FinishPartition { run: run.id, slots: partition.slots })
-                        .await?;
+            let unfinished = run.partitions.iter().filter(|partition| !partition.is_finished);
+            let (finished_slots, open_slots): (Vec<_>, Vec<_>) = (unfinished.map(|it| it.slots))
+                .partition(|slots| matches!(log_partitions.get(slots), Some((_, true))));
+            // A shard that has not answered may have partitions that the run lacks, so the run must not finish.
+            if has_every_part || !open_slots.is_empty() {
+                for slots in finished_slots {
+                    self.propose(Command::FinishPartition { run: run.id, slots }).await?;
                 }
             }
         }
@@ -169,6 +178,7 @@ impl Controller {
         };
         let moves: Vec<_> = self.group.read_state(|state| {
             let (mut registry, now) = (self.registry.lock(), Instant::now());
+            let mut load = self.load.lock();
             registry.prune(now, |run| state.runs.get(&run).is_some_and(Run::is_running));
             let is_ending = |run: &Run| {
                 let ids =
@@ -195,11 +205,19 @@ impl Controller {
                         registry.get_settled_count(owner, assignment).is_some()
                     }),
                     is_run_ending: ending_runs.contains(&assignment.run),
+                    backlog_time: load.get_load(assignment).map(|it| it.estimate_backlog_time()),
                 })
                 .collect();
-            let moves = plan_moves(&partitions, &registry.list_available_workers(now), |worker| {
-                registry.is_lost(worker)
-            });
+            let workers = registry.list_available_workers(now);
+            let is_lost = |worker: &WorkerId| registry.is_lost(worker);
+            let is_slow = |worker: &WorkerId| load.is_slow(worker);
+            let mut moves = plan_moves(&partitions, &workers, is_lost, is_slow);
+            if moves.is_empty() {
+                for (source, assignment, target) in plan_relief(&partitions, &workers, is_slow) {
+                    load.record_relief(source, target, now);
+                    moves.push((assignment, target));
+                }
+            }
             moves.into_iter().map(|(assignment, owner)| (assignment, owner.clone())).collect()
         });
         let assignments = moves.into_iter().filter_map(|(previous, owner)| {
@@ -259,14 +277,18 @@ impl Controller {
     }
 }
 
-/// Whether a restore has undone a split of `run`, or the last commit of a finished partition.
-pub(crate) fn is_ahead_of_log(run: &Run, shards: &[ShardStatus], slot_table: &SlotTable) -> bool {
-    let is_undone = |time| slot_table.splits().iter().all(|split| split.after != time);
+/// Whether a restore has undone a split or a division of `run`, or the last commit of a finished partition.
+/// `log_partitions` has the period of each partition of every shard, and whether it is finished.
+pub(crate) fn is_ahead_of_log(
+    run: &Run,
+    log_partitions: &BTreeMap<SlotRange, (TimeRange, bool)>,
+) -> bool {
     run.partitions.iter().any(|partition| {
-        let id = PartitionId { run: run.id, slots: partition.slots };
-        partition.after.into_iter().chain(partition.through).any(is_undone)
-            || partition.is_finished
-                && find_partition(shards, id).is_some_and(|it| !it.is_finished())
+        log_partitions.get(&partition.slots).is_none_or(|&(period, is_finished)| {
+            period.after != partition.get_period().after
+                || partition.through.is_some_and(|through| through != period.through)
+                || partition.is_finished && !is_finished
+        })
     })
 }
 

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use shadowtee_capture::{Fingerprint, ProducerId, RunId, SlotRange};
 use shadowtee_cluster::{
-    AgentHeartbeat, Assignment, HEARTBEAT_TIMEOUT, NodeStatus, PartitionFailure, PartitionPhase,
-    SnapshotHeartbeat, SnapshotState, WorkerHeartbeat, WorkerId,
+    AgentHeartbeat, Assignment, HEARTBEAT_TIMEOUT, NodeStatus, PartitionActivity, PartitionFailure,
+    PartitionPhase, SnapshotHeartbeat, SnapshotState, WorkerHeartbeat, WorkerId,
 };
 
 use crate::restarts::Restarts;
@@ -212,9 +212,18 @@ impl Registry {
 
     /// Returns the requests that `owner` has settled under `assignment`, if it is replaying that.
     pub fn get_settled_count(&self, owner: &WorkerId, assignment: Assignment) -> Option<u64> {
+        self.get_activity(owner, assignment).map(|activity| activity.settled_count)
+    }
+
+    /// Returns what `owner` has done under `assignment`, if it is replaying that.
+    pub fn get_activity(
+        &self,
+        owner: &WorkerId,
+        assignment: Assignment,
+    ) -> Option<&PartitionActivity> {
         let mut partitions = self.workers.get(&owner.name)?.content.partitions.iter();
         let status = partitions.find(|status| status.assignment == assignment)?;
-        (status.phase == PartitionPhase::Replaying).then_some(status.activity.settled_count)
+        (status.phase == PartitionPhase::Replaying).then_some(&status.activity)
     }
 
     /// Whether `assignment` has failed and its restart delay has passed.

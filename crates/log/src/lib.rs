@@ -48,7 +48,8 @@ pub use crate::protocol::{
     ActiveDictionary, AppendHeader, AppendReply, CHECK_SHARDS, Stamp, VerdictPageToken,
 };
 pub use crate::run::{
-    Commit, CommitOutcome, PartitionId, PartitionState, PartitionStatus, RunStatus, TimeRange,
+    Commit, CommitOutcome, MIN_DIVIDED_SLOT_COUNT, PartitionId, PartitionState, PartitionStatus,
+    RunStatus, TimeRange,
 };
 pub use crate::server::{
     LogServer, ServerError, build_group_options, get_group_name, get_segment_duration,

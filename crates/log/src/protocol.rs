@@ -326,6 +326,13 @@ pub(crate) enum Management {
     DeleteRun(RunId),
     /// Sets [`ShardStatus::disabled_version`].
     RecordKillSwitch(Option<u64>),
+    /// Ends each current partition of `run` at its cursor, and begins `factor` in its slots. Does nothing
+    /// unless the shard has `partition_count` current partitions.
+    DividePartitions {
+        run: RunId,
+        partition_count: u16,
+        factor: u16,
+    },
 }
 
 /// A position in a run's verdicts. The default is the first page.

@@ -39,12 +39,16 @@ impl From<Ownership> for TimeRange {
     }
 }
 
+/// A division leaves each partition at least this many slots. Partitions are identified by their slots, so
+/// later shard splits need narrower ones.
+pub const MIN_DIVIDED_SLOT_COUNT: u16 = 16;
+
 /// One slot range of a run: the unit of assignment, epoch and cursor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PartitionId {
     /// The run.
     pub run: RunId,
-    /// The slots, all in one shard. A split ends the partition, and its successors have fewer.
+    /// The slots, all in one shard. A split or a division ends the partition, and its successors have fewer.
     pub slots: SlotRange,
 }
 
@@ -129,6 +133,8 @@ pub struct PartitionStatus {
     pub state: PartitionState,
     /// The run's inbound captures after the cursor, counted in the shard's index.
     pub pending: u64,
+    /// The timestamps between the splits or divisions that begin and end it.
+    pub period: TimeRange,
     /// The partition covers the timestamps after this one. Only the shard's index needs it.
     #[serde(skip)]
     pub(crate) start: Timestamp,

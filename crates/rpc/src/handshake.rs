@@ -16,7 +16,7 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAGIC: [u8; 4] = *b"STRP";
 /// Rises with each release that changes a message or a replicated format. Processes with different
 /// versions refuse each other, so no other code needs to know the release of a peer.
-const PROTOCOL_VERSION: u16 = 2;
+const PROTOCOL_VERSION: u16 = 3;
 
 /// rustls reads 4 KiB at a time; this buffer under it keeps the system calls large.
 const READ_BUFFER_BYTES: usize = 128 << 10;

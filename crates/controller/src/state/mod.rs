@@ -19,11 +19,13 @@ use shadowtee_cluster::{
     Assignment, AuditEntry, Generation, Run, RunChange, Settings, SettingsChange,
     VersionedSettings, WithdrawnRoutes, WorkerId,
 };
+use shadowtee_log::TimeRange;
 
 use self::drop_history::DropHistory;
 pub use self::omissions::Omissions;
 use self::omissions::{OmissionHistory, OmissionSample};
-pub use self::runs::{NewRun, build_partitions};
+use self::runs::build_partitions;
+pub use self::runs::{NewRun, merge_periods};
 use self::settings::PolicyPeriod;
 use crate::snapshot_election::SnapshotAssignment;
 
@@ -52,6 +54,9 @@ pub struct State {
     pub removed_generations: VecDeque<Generation>,
     last_generation_id: GenerationId,
     pub runs: BTreeMap<RunId, Run>,
+    /// The runs that started with a `replay.sandboxes_per_shard` of 0. A live one can get more partitions.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub automatic_runs: BTreeSet<RunId>,
     last_run_id: RunId,
     /// The run that each [`NewRun::request_id`] started.
     run_requests: BTreeMap<u64, RunId>,
@@ -114,12 +119,22 @@ pub enum Command {
         epoch: Epoch,
         owner: WorkerId,
     },
-    /// Ends and adds the partitions of `run` that the splits in `slot_table` call for.
+    /// Ends and adds partitions of `run`, so that they have the `periods` that the log has.
+    UpdatePartitions {
+        run: RunId,
+        periods: Vec<(SlotRange, TimeRange)>,
+    },
+    /// Replaces the partitions of `run` with unfinished ones for `periods`, after a restore of the log.
+    ReplacePartitions {
+        run: RunId,
+        periods: Vec<(SlotRange, TimeRange)>,
+    },
+    /// What formats up to 4 have instead of `UpdatePartitions`.
     SplitPartitions {
         run: RunId,
         slot_table: SlotTable,
     },
-    /// Replaces the partitions of `run` with unfinished ones for `slot_table`, after a restore of the log.
+    /// What formats up to 4 have instead of `ReplacePartitions`.
     ResetPartitions {
         run: RunId,
         slot_table: SlotTable,
@@ -222,7 +237,11 @@ impl State {
                 self.split_partitions(run, &slot_table)?
             }
             Command::ResetPartitions { run, slot_table } => {
-                self.reset_partitions(run, &slot_table)?
+                self.reset_partitions(run, |run| build_partitions(run, &slot_table))?
+            }
+            Command::UpdatePartitions { run, periods } => self.update_partitions(run, &periods)?,
+            Command::ReplacePartitions { run, periods } => {
+                self.reset_partitions(run, |run| merge_periods(run, &periods))?
             }
             Command::FinishPartition { run, slots } => self.finish_partition(run, slots)?,
             Command::RecordOmissions { timestamp, sample, earliest } => {

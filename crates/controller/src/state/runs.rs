@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{Epoch, RunId, SlotRange, SlotTable, Timestamp};
 use shadowtee_cluster::{Assignment, Partition, Run, RunChange, RunRequest, RunState, WorkerId};
-use shadowtee_log::check_partition_count;
+use shadowtee_log::{TimeRange, check_partition_count};
 
 use super::{Reply, State};
 use crate::fingerprints::RangeMasking;
@@ -27,6 +27,9 @@ pub struct NewRun {
     pub purged_through: Timestamp,
     /// Formats 1 and 2 lack it, and their runs have the first version of a policy.
     pub masking: Option<RangeMasking>,
+    /// Whether the controller has chosen the request's `sandboxes_per_shard`.
+    #[serde(default)]
+    pub is_partition_count_automatic: bool,
 }
 
 impl State {
@@ -52,6 +55,7 @@ impl State {
             last_log_run_id,
             purged_through,
             masking,
+            is_partition_count_automatic,
         } = new_run;
         if let Some(id) = self.run_requests.get(&request_id) {
             return Ok(id.0);
@@ -109,6 +113,7 @@ impl State {
         self.last_run_id = id;
         self.run_requests.insert(request_id, id);
         self.runs.insert(id, run);
+        self.automatic_runs.extend(is_partition_count_automatic.then_some(id));
         Ok(id.0)
     }
 
@@ -166,6 +171,7 @@ impl State {
             }
             RunChange::Delete => {
                 self.runs.remove(&id);
+                self.automatic_runs.remove(&id);
                 self.omission_history.ended_runs.remove(&id);
                 self.run_requests.retain(|_, run| *run != id);
                 self.deleted_runs.insert(id);
@@ -199,12 +205,29 @@ impl State {
         Ok(())
     }
 
-    pub(super) fn reset_partitions(&mut self, id: RunId, table: &SlotTable) -> Result<(), String> {
+    pub(super) fn update_partitions(
+        &mut self,
+        id: RunId,
+        periods: &[(SlotRange, TimeRange)],
+    ) -> Result<(), String> {
+        let run = self.get_run_mut(id)?;
+        if run.is_running() {
+            run.partitions = merge_periods(run, periods);
+        }
+        Ok(())
+    }
+
+    /// `build` gets the run without partitions, and returns its new ones.
+    pub(super) fn reset_partitions(
+        &mut self,
+        id: RunId,
+        build: impl FnOnce(&Run) -> Vec<Partition>,
+    ) -> Result<(), String> {
         let run = self.get_run_mut(id)?;
         if run.is_running() {
             // The restored log has lower epochs than the previous owners, which must be fenced.
             let epoch = run.partitions.drain(..).map(|it| it.epoch).max().unwrap_or(Epoch(0));
-            run.partitions = build_partitions(run, table);
+            run.partitions = build(run);
             run.partitions.iter_mut().for_each(|partition| partition.epoch = epoch);
             if run.partitions.is_empty() {
                 run.state = RunState::Finished;
@@ -239,26 +262,33 @@ impl State {
 }
 
 /// Returns the partitions of `run` with those that `table` adds or ends. An outdated table changes nothing.
-pub fn build_partitions(run: &Run, table: &SlotTable) -> Vec<Partition> {
-    let range = run.get_range();
+pub(super) fn build_partitions(run: &Run, table: &SlotTable) -> Vec<Partition> {
+    // An outdated table lacks the end of an ownership that a split ended before `run.start`.
+    let is_outdated = |&(slots, period): &(SlotRange, TimeRange)| {
+        let mut others = run.partitions.iter();
+        run.partitions.iter().all(|known| known.slots != slots)
+            && others.any(|it| it.get_period().after > period.after && it.slots.overlaps(slots))
+    };
+    let periods = table.iter_ownerships().flat_map(|ownership| {
+        let parts = ownership.slots.split(run.spec.replay.sandboxes_per_shard);
+        parts.map(move |slots| (slots, ownership.into()))
+    });
+    merge_periods(run, &Vec::from_iter(periods.filter(|period| !is_outdated(period))))
+}
+
+/// Returns the partitions of `run` with those that `periods` add or end. One outside the run's range is not added.
+pub fn merge_periods(run: &Run, periods: &[(SlotRange, TimeRange)]) -> Vec<Partition> {
     let mut partitions = run.partitions.clone();
     let indexes: BTreeMap<_, _> = partitions.iter().map(|it| it.slots).zip(0..).collect();
-    // An outdated table lacks the end of an ownership that a split ended before `run.start`.
-    let has_successor = |slots, after| {
-        run.partitions.iter().any(|other| other.after > after && other.slots.overlaps(slots))
-    };
-    for ownership in table.iter_ownerships() {
-        let after = Some(ownership.after).filter(|&after| after > Timestamp(0));
-        let through = Some(ownership.through).filter(|&through| through < Timestamp::MAX);
-        let is_in_range = !range.intersect(ownership.into()).is_empty();
-        for slots in ownership.slots.split(run.spec.replay.sandboxes_per_shard) {
-            if let Some(&index) = indexes.get(&slots) {
-                let partition: &mut Partition = &mut partitions[index];
-                partition.through = partition.through.or(through);
-            } else if is_in_range && !has_successor(slots, after) {
-                let (epoch, owner, is_finished) = (Epoch(0), None, false);
-                partitions.push(Partition { slots, after, through, epoch, owner, is_finished });
-            }
+    for &(slots, period) in periods {
+        let after = Some(period.after).filter(|&after| after > Timestamp(0));
+        let through = Some(period.through).filter(|&through| through < Timestamp::MAX);
+        if let Some(&index) = indexes.get(&slots) {
+            let partition: &mut Partition = &mut partitions[index];
+            partition.through = partition.through.or(through);
+        } else if !run.get_range().intersect(period).is_empty() {
+            let (epoch, owner, is_finished) = (Epoch(0), None, false);
+            partitions.push(Partition { slots, after, through, epoch, owner, is_finished });
         }
     }
     partitions

@@ -87,6 +87,7 @@ fn build_new_run(request_id: u64, start_hour: Option<u64>, end_hour: Option<u64>
         last_log_run_id,
         purged_through,
         masking,
+        is_partition_count_automatic: false,
     }
 }
 
@@ -260,10 +261,52 @@ fn a_run_loses_the_partitions_of_a_split_that_a_restore_has_undone() {
     table.add_split(Split { after: at_hour(20), ..table.plan_split().unwrap() });
     apply(&mut state, Command::SplitPartitions { run, slot_table: table.clone() }).unwrap();
     apply(&mut state, Command::FinishPartition { run, slots: expected[0].slots }).unwrap();
-    assert!(!is_ahead_of_log(&state.runs[&run], &[], &table));
-    assert!(is_ahead_of_log(&state.runs[&run], &[], &restored_table));
-    apply(&mut state, Command::ResetPartitions { run, slot_table: restored_table }).unwrap();
-    assert_eq!(state.runs[&run].partitions, expected);
+    let mut repeated_table = restored_table.clone();
+    repeated_table.add_split(Split { after: at_hour(30), ..restored_table.plan_split().unwrap() });
+    for (table, is_finished, is_expected) in [
+        (&table, true, false),
+        (&table, false, true),
+        (&restored_table, true, true),
+        (&repeated_table, true, true),
+    ] {
+        let log_partitions =
+            list_periods(table).into_iter().map(|(slots, period)| (slots, (period, is_finished)));
+        assert_eq!(is_ahead_of_log(&state.runs[&run], &log_partitions.collect()), is_expected);
+    }
+    let periods = list_periods(&restored_table);
+    for command in [
+        Command::ReplacePartitions { run, periods },
+        Command::ResetPartitions { run, slot_table: restored_table },
+    ] {
+        apply(&mut state, command).unwrap();
+        assert_eq!(state.runs[&run].partitions, expected);
+        apply(&mut state, Command::SplitPartitions { run, slot_table: table.clone() }).unwrap();
+    }
+}
+
+fn list_periods(table: &SlotTable) -> Vec<(SlotRange, TimeRange)> {
+    table.iter_ownerships().map(|ownership| (ownership.slots, ownership.into())).collect()
+}
+
+#[test]
+fn the_parts_of_a_divided_partition_are_due_once_it_has_finished() {
+    let (mut state, run) = (build_state_with_live_run(), RunId(1));
+    let [divided, other] = [0, 1].map(|index| state.runs[&run].partitions[index].slots);
+    let mut periods = vec![(divided, TimeRange { through: at_hour(20), ..TimeRange::ALL })];
+    periods.extend(
+        divided.split(3).map(|it| (it, TimeRange { after: at_hour(20), ..TimeRange::ALL })),
+    );
+    let list_open_slots =
+        |state: &State| Vec::from_iter(state.iter_open_partitions().map(|it| it.0.slots));
+    for _ in 0..2 {
+        apply(&mut state, Command::UpdatePartitions { run, periods: periods.clone() }).unwrap();
+    }
+    assert_eq!(list_open_slots(&state), [divided, other]);
+    apply(&mut state, Command::FinishPartition { run, slots: divided }).unwrap();
+    assert_eq!(
+        list_open_slots(&state),
+        Vec::from_iter([other].into_iter().chain(divided.split(3)))
+    );
 }
 
 #[test]
@@ -372,8 +415,8 @@ fn restores_a_checkpoint_of_format_1() {
 
 #[test]
 fn newer_format_is_refused() {
-    let error = State::default().restore(b"\x05{}"[..].into()).unwrap_err();
-    assert!(error.to_string().contains("version Some(5)"));
+    let error = State::default().restore(b"\x06{}"[..].into()).unwrap_err();
+    assert!(error.to_string().contains("version Some(6)"));
 }
 
 #[test]

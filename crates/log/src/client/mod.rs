@@ -43,6 +43,9 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// An attempt must outlast a long poll, and is what a paused leader costs.
 const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_READ_TIMEOUT: Duration = Duration::from_mins(2);
+/// A fast read multiplies the read timeout by this, since slow ones may follow it.
+const READ_TIMEOUT_DECAY: f64 = 0.9;
 
 /// A request to the log failed.
 #[derive(Debug, thiserror::Error)]
@@ -96,6 +99,7 @@ impl LogError {
 /// A client of the whole log. Clones share connections and known leaders.
 ///
 /// Each method follows leader changes and retries until the client's timeout, 10 s by default.
+/// Reads of captures get longer after the leader has been slow.
 /// Every method is idempotent.
 #[derive(Clone)]
 pub struct LogClient {
@@ -209,9 +213,38 @@ impl LogClient {
         Request: Serialize + DeserializeOwned + Send + 'static,
         Response: Message,
     {
-        let attempt_timeout = (self.timeout / 2).clamp(MIN_ATTEMPT_TIMEOUT, MAX_ATTEMPT_TIMEOUT);
-        let leader = self.get_shard_client(shard).leader.with_attempt_timeout(attempt_timeout);
+        let leader =
+            self.get_shard_client(shard).leader.with_attempt_timeout(self.get_attempt_timeout());
         let result = leader.call(method, &(shard, request), self.timeout).await;
         result.map_err(|error| LogError::Call { shard, error })
+    }
+
+    /// Like [`Self::call`], for a read that costs the leader much. The leader completes a read that the
+    /// client has abandoned, so a fixed timeout would keep a slow one overloaded. Instead an attempt lasts while
+    /// the leader sends keepalives, up to twice the duration of recent reads.
+    pub(crate) async fn call_read<Request, Response>(
+        &self,
+        shard: ShardId,
+        method: ShardMethod<Request, Response>,
+        request: Request,
+    ) -> Result<Response, LogError>
+    where
+        Request: Serialize + DeserializeOwned + Send + 'static,
+        Response: Message,
+    {
+        let (client, start) = (self.get_shard_client(shard), tokio::time::Instant::now());
+        let timeout = self.timeout.max(*client.read_timeout.lock());
+        let leader = client.leader.with_silence_timeout(self.get_attempt_timeout());
+        let result = leader.call(method, &(shard, request), timeout).await;
+        if matches!(result, Ok(_) | Err(CallError::Timeout { .. })) {
+            let mut read_timeout = client.read_timeout.lock();
+            let decayed_timeout = read_timeout.mul_f64(READ_TIMEOUT_DECAY);
+            *read_timeout = decayed_timeout.max(start.elapsed() * 2).min(MAX_READ_TIMEOUT);
+        }
+        result.map_err(|error| LogError::Call { shard, error })
+    }
+
+    fn get_attempt_timeout(&self) -> Duration {
+        (self.timeout / 2).clamp(MIN_ATTEMPT_TIMEOUT, MAX_ATTEMPT_TIMEOUT)
     }
 }

@@ -130,7 +130,7 @@ impl Reader {
         let ReadRequest { slots, range } = self.request;
         let request =
             ReadRequest { slots: slots.intersect(part.slots), range: range.intersect(part.into()) };
-        let page = self.client.call(part.shard, protocol::READ, request).await?;
+        let page = self.client.call_read(part.shard, protocol::READ, request).await?;
         let (records, header) = self.client.open_page(part.shard, page).await?;
         let purged_through = header.purged_through.min(part.through);
         Ok(Chunk {
@@ -271,7 +271,7 @@ impl LogClient {
     ) -> Result<Lookup, LogError> {
         let mut result = Lookup::default();
         while !request.range.is_empty() {
-            let page = self.call(shard, protocol::LOOK_UP, request.clone()).await?;
+            let page = self.call_read(shard, protocol::LOOK_UP, request.clone()).await?;
             let (records, header) = self.open_page(shard, page).await?;
             result.records.extend(records);
             result.session_gaps.extend(header.session_gaps);

@@ -78,6 +78,19 @@ impl LogClient {
         self.call(shard, protocol::MANAGE, Management::RaiseEpoch(partition, epoch)).await
     }
 
+    /// Ends each current partition of `run` in `shard` at its cursor, and begins `factor` in its slots. Does
+    /// nothing unless there are `partition_count`, so a repeated call divides them once.
+    pub async fn divide_partitions(
+        &self,
+        shard: ShardId,
+        run: RunId,
+        partition_count: u16,
+        factor: u16,
+    ) -> Result<(), LogError> {
+        let change = Management::DividePartitions { run, partition_count, factor };
+        self.call(shard, protocol::MANAGE, change).await
+    }
+
     /// Ends the run at `end`, inclusive, unless it ends earlier already. A partition whose cursor
     /// is after `end` ends at its cursor.
     pub async fn set_run_end(&self, run: RunId, end: Timestamp) -> Result<(), LogError> {

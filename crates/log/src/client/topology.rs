@@ -32,11 +32,13 @@ pub(super) struct ShardClient {
     pub leader: LeaderClient,
     /// Whether the last append succeeded.
     pub is_accepting: AtomicBool,
+    /// Follows the duration of recent reads. The client's own timeout applies if it is longer.
+    pub read_timeout: parking_lot::Mutex<Duration>,
 }
 
 impl ShardClient {
     pub fn new(leader: LeaderClient) -> Arc<Self> {
-        Arc::new(Self { leader, is_accepting: false.into() })
+        Arc::new(Self { leader, is_accepting: false.into(), read_timeout: Default::default() })
     }
 }
 

@@ -130,7 +130,7 @@ impl Index {
         let (oldest_rows, _) = self.select(&Selection::Slots(SlotRange::ALL), retained, 1)?;
         status.health.oldest = oldest_rows.first().map(|row| row.timestamp);
         for run in status.runs.values_mut() {
-            for PartitionStatus { slots, state, pending, start } in &mut run.partitions {
+            for PartitionStatus { slots, state, pending, start, .. } in &mut run.partitions {
                 let count_after = |after| {
                     self.count_inbound(*slots, state.get_range_after(after).intersect(retained))
                 };

@@ -141,9 +141,10 @@ impl Shard {
     }
 }
 
-/// Counts the `partitions` with `start`. A split ends all partitions, so they divide the shard.
+/// Counts the `partitions` that share the shard just after `start`. The result is at least 1.
 fn count_partitions(partitions: &[PartitionStatus], start: Timestamp) -> u64 {
-    partitions.iter().filter(|partition| partition.start == start).count() as u64
+    let time = start + Duration::from_nanos(1);
+    partitions.iter().filter(|partition| partition.period.contains(time)).count().max(1) as u64
 }
 
 /// Takes each partition's share of the objects that it has not passed as pending.

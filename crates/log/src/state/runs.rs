@@ -10,7 +10,10 @@ use super::ShardState;
 use crate::command::{Purge, PurgedRanges};
 use crate::protocol::{EncodedCommit, Management};
 use crate::topology::check_partition_count;
-use crate::{CommitOutcome, PartitionId, PartitionState, PartitionStatus, RunStatus, TimeRange};
+use crate::{
+    CommitOutcome, MIN_DIVIDED_SLOT_COUNT, PartitionId, PartitionState, PartitionStatus, RunStatus,
+    TimeRange,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Run {
@@ -94,6 +97,7 @@ impl ShardState {
             slots: id.slots,
             state,
             pending: 0,
+            period: self.get_period(id),
             start,
         });
         RunStatus {
@@ -120,6 +124,9 @@ impl ShardState {
                     None if self.deleted_runs.contains(&id.run) => {}
                     None => return Err(format!("run {} has no partition {}", id.run, id.slots)),
                 }
+            }
+            Management::DividePartitions { run, partition_count, factor } => {
+                self.divide_partitions(run, partition_count, factor)?;
             }
             Management::SetRunEnd(id, end) => match self.runs.get_mut(&id) {
                 Some(run) => run.end = Some(run.end.map_or(end, |current| current.min(end))),
@@ -194,6 +201,33 @@ impl ShardState {
     pub(super) fn list_current_partitions(&self, run: RunId) -> Vec<PartitionId> {
         let ids = self.iter_partitions(run).map(|(id, ..)| id);
         ids.filter(|&id| self.get_period(id).through == Timestamp::MAX).collect()
+    }
+
+    /// All current partitions are divided, so that those of a later split are narrower than every earlier one.
+    fn divide_partitions(
+        &mut self,
+        run: RunId,
+        partition_count: u16,
+        factor: u16,
+    ) -> Result<(), String> {
+        let is_open = self.runs.contains_key(&run);
+        let ids = if is_open { self.list_current_partitions(run) } else { Vec::new() };
+        if ids.len() != usize::from(partition_count) {
+            return Ok(());
+        }
+        let max_factor = ids.iter().map(|id| id.slots.slot_count() / MIN_DIVIDED_SLOT_COUNT).min();
+        let max_factor = max_factor.unwrap_or(0);
+        if !(2..=max_factor).contains(&factor) {
+            return Err(format!("factor is {factor}, and must be from 2 to {max_factor}"));
+        }
+        for id in ids {
+            let cursor = self.runs[&run].partitions[&id.slots].cursor;
+            let ended_period = TimeRange { through: cursor, ..self.get_period(id) };
+            self.splits.partition_periods.insert(id, ended_period);
+            let period = TimeRange { after: cursor, ..TimeRange::ALL };
+            self.add_partitions(run, id.slots.split(factor), period);
+        }
+        Ok(())
     }
 
     /// Ends every partition at `split`, and begins as many in this shard and in `child`.

@@ -35,7 +35,7 @@ pub(crate) struct SplitState {
     pub topology: Topology,
     /// The first snapshot of each child that may not be active yet.
     pub child_snapshots: BTreeMap<ShardId, Bytes>,
-    /// The period of each partition that a split began or ended.
+    /// The period of each partition that a split or a division began or ended.
     pub(super) partition_periods: BTreeMap<PartitionId, TimeRange>,
     /// Rises with each append that lost a request of a session which a child may continue.
     pub(super) moved_drop_counts: BTreeMap<ProducerId, u64>,

@@ -14,11 +14,15 @@ use crate::clock::read_monotonic_clock;
 use crate::topology::Topology;
 use crate::{AppendHeader, AppendReply, ClockEstimate, LogClient, protocol};
 
-fn create_client(config: &str) -> LogClient {
+pub fn parse_config(config: &str) -> Config {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("shadowtee.toml");
     std::fs::write(&path, config).unwrap();
-    LogClient::new(&Transport::new(Role::Agent, None).unwrap(), &Config::load(&path).unwrap())
+    Config::load(&path).unwrap()
+}
+
+fn create_client(config: &str) -> LogClient {
+    LogClient::new(&Transport::new(Role::Agent, None).unwrap(), &parse_config(config))
 }
 
 /// Appends 100 bytes to a node that gives `outcomes` in turn, as its next sequence number or a

@@ -13,5 +13,6 @@ pub(crate) mod replica;
 mod replicated;
 mod runs;
 mod simulation;
-pub(crate) mod split;
+pub(crate) mod slow_leader;
+mod split;
 mod tier;

@@ -226,3 +226,59 @@ fn a_planned_shard_has_replicas_before_it_has_slots() {
     assert_eq!(topology.table.shard_count(), 1);
     assert_eq!(Vec::from_iter(topology.iter_replicated_shards()), [ShardId(0), CHILD]);
 }
+
+fn divide_partitions(replica: &mut Replica, partition_count: u16, factor: u16) -> Applied {
+    replica.manage(Management::DividePartitions { run: PARTITION.run, partition_count, factor })
+}
+
+#[test]
+fn a_division_ends_a_partition_at_its_cursor_and_counts_each_capture_once() {
+    let mut replica = Replica::new(ShardId(0));
+    open_run(&mut replica, vec![SlotRange::ALL]);
+    let times = Vec::from_iter(replica.fill(200).iter().map(|record| record.header.timestamp));
+    replica.commit(build_commit(1, START, times[49], 50));
+    assert!(matches!(divide_partitions(&mut replica, 1, 257), Applied::Rejected(_)));
+    for _ in 0..2 {
+        assert_eq!(divide_partitions(&mut replica, 1, 3), Applied::Done);
+    }
+    replica.restart();
+    let outcome = replica.commit(build_commit(1, times[49], times[59], 10));
+    assert_eq!(outcome, Applied::Commit(CommitOutcome::PastEnd(times[49])));
+
+    let partitions = replica.get_status().runs[&PARTITION.run].partitions.clone();
+    let open = Vec::from_iter(partitions.into_iter().filter(|it| !it.state.is_finished()));
+    assert!(open.iter().map(|it| it.slots).eq(SlotRange::ALL.split(3)));
+    let partition = PartitionId { slots: open[0].slots, ..PARTITION };
+    let commit = build_commit(1, times[49], times[199], open[0].pending);
+    assert_eq!(
+        replica.commit(EncodedCommit { partition, ..commit }),
+        Applied::Commit(CommitOutcome::Committed)
+    );
+    // The three now have different cursors.
+    assert_eq!(divide_partitions(&mut replica, 3, 2), Applied::Done);
+    let compared_count = 50 + open[0].pending;
+    let ledger = &sum_ledgers([&replica.get_status()]).runs[&PARTITION.run];
+    assert_eq!(
+        (ledger.saved, ledger.compared, ledger.pending),
+        (200, compared_count, 200 - compared_count)
+    );
+    replica.apply(replica.build_purge(Timestamp::MAX).unwrap());
+    let ledger = &sum_ledgers([&replica.get_status()]).runs[&PARTITION.run];
+    let expired_count = ledger.dropped.get(DropReason::RetentionExpired);
+    assert_eq!((ledger.saved, expired_count, ledger.pending), (200, 200 - compared_count, 0));
+}
+
+#[test]
+fn a_split_after_divisions_reuses_the_slots_of_no_partition() {
+    for (first_factor, second_factor) in [(2, 2), (3, 5), (7, 36), (128, 2)] {
+        let mut parent = Replica::new(ShardId(0));
+        open_run(&mut parent, vec![SlotRange::ALL]);
+        divide_partitions(&mut parent, 1, first_factor);
+        divide_partitions(&mut parent, first_factor, second_factor);
+        let (_, child) = split_shard(&mut parent);
+        let statuses = [parent.get_status(), child.get_status()];
+        let partitions = statuses.iter().flat_map(|status| &status.runs[&PARTITION.run].partitions);
+        let slots = std::collections::BTreeSet::from_iter(partitions.map(|it| it.slots));
+        assert_eq!(slots.len(), usize::from(1 + first_factor + 3 * first_factor * second_factor));
+    }
+}

@@ -9,7 +9,10 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::json;
-use shadowtee_capture::SlotRange;
+use shadowtee_capture::{RunId, ShardId, SlotRange};
+use shadowtee_config::Config;
+use shadowtee_log::LogClient;
+use shadowtee_rpc::{Role, Transport};
 use shadowtee_testing::PYTHON;
 
 use crate::cluster::{find_processes, wait_until};
@@ -83,6 +86,31 @@ fn sessions_keep_their_state_while_the_shards_double_and_in_a_later_replay() {
 
     fixture.cluster.read_output(&["run", "stop"]);
     fixture.cluster.read_output(&["run", "start", "--range-of", "1", "--wait"]);
+    assert_eq!(fixture.list_non_matches(), [""; 0]);
+}
+
+#[test]
+fn sessions_keep_their_state_when_a_partition_is_divided_and_then_its_shard_is_split() {
+    let mut fixture = Fixture::start("");
+    fixture.cluster.start_worker("first");
+    fixture.cluster.read_output(&["run", "start"]);
+    send_round(&mut fixture);
+    fixture.wait_for_report();
+
+    send_round(&mut fixture);
+    let config = Config::load(&fixture.cluster.path().join("shadowtee.toml")).unwrap();
+    let transport = Transport::new(Role::Admin, config.cluster.credentials_directory.as_deref());
+    let log = LogClient::new(&transport.unwrap(), &config).with_timeout(Duration::from_secs(60));
+    let division = log.divide_partitions(ShardId(0), RunId(1), 1, 2);
+    tokio::runtime::Runtime::new().unwrap().block_on(division).unwrap();
+    send_round(&mut fixture);
+    wait_for_stderr(&fixture, "first", "slots=1024..2048 ");
+    fixture.wait_for_report();
+
+    fixture.cluster.read_output(&["shard", "split", "--shard-count", "3"]);
+    wait_for_stderr(&fixture, "first", "slots=1536..2048 ");
+    send_round(&mut fixture);
+    fixture.cluster.read_output(&["run", "stop", "--wait"]);
     assert_eq!(fixture.list_non_matches(), [""; 0]);
 }
 
