@@ -19,13 +19,13 @@ use crate::{LogClient, TimeRange};
 const ADDRESS: &str = "127.0.0.1:1";
 const STEP_DURATION: Duration = Duration::from_millis(100);
 
-struct MemoryNetwork(mpsc::UnboundedSender<Box<dyn Stream>>);
-struct MemoryAcceptor(Mutex<mpsc::UnboundedReceiver<Box<dyn Stream>>>);
+struct MemoryNetwork(mpsc::Sender<Box<dyn Stream>>);
+struct MemoryAcceptor(Mutex<mpsc::Receiver<Box<dyn Stream>>>);
 
 impl Network for MemoryNetwork {
     fn connect<'a>(&'a self, _: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>> {
         let (client, server) = tokio::io::duplex(1 << 16);
-        self.0.send(Box::new(server)).unwrap();
+        self.0.try_send(Box::new(server)).unwrap();
         Box::pin(async { Ok(Box::new(client) as Box<dyn Stream>) })
     }
 }
@@ -68,7 +68,7 @@ fn start_leader(step_count: usize) -> (Server, LogClient, Arc<AtomicUsize>) {
             Ok(RecordPage { header, payloads: Vec::new() })
         },
     );
-    let (sender, receiver) = mpsc::unbounded_channel();
+    let (sender, receiver) = mpsc::channel(1);
     let network = Arc::new(MemoryNetwork(sender));
     let acceptor = Box::new(MemoryAcceptor(receiver.into()));
     let transport = Transport::with_network(Role::Log, None, network.clone());
