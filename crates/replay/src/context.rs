@@ -29,7 +29,6 @@ use crate::credentials::{ReplayTime, TokenSigner};
 use crate::intake::RecordedRequest;
 use crate::measurements::Measurements;
 use crate::recordings::UncorrelatedRecordings;
-use crate::routes::Routes;
 use crate::test_file::LocalInputs;
 use crate::{Host, InputChanges, ReplayError};
 
@@ -60,7 +59,6 @@ pub(crate) struct RunContext {
     pub has_uncorrelated_calls: Cell<bool>,
     /// The hashes of the endpoints that a side has called without context after a timer.
     pub job_endpoints: RefCell<foldhash::HashSet<u64>>,
-    pub routes: RefCell<Routes>,
     /// The timestamp of the newest request that has started.
     pub replay_position: Cell<Timestamp>,
     /// What was observed outside any request since the last commit.
@@ -157,7 +155,6 @@ impl RunContext {
             withdrawn_routes: RefCell::new(run.withdrawn_routes.clone()),
             uncorrelated_recordings: Rc::default(),
             has_correlated_calls: Cell::new(false),
-            routes: RefCell::default(),
             has_uncorrelated_calls: Cell::new(false),
             job_endpoints: RefCell::default(),
             replay_position: Cell::new(run.start),

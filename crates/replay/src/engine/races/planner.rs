@@ -10,15 +10,9 @@ use std::rc::{Rc, Weak};
 use foldhash::HashMap;
 use shadowtee_capture::{Slot, Timestamp};
 
+use super::counts::{CheckCounter, Class, GROWTH_FACTOR};
 use crate::routes::RouteKey;
 
-/// The pairs of one class are checked at the powers of this.
-const GROWTH_FACTOR: u64 = 3;
-/// Classes of two routes are numerous. They get this many checks, and one more for so many requests.
-const INITIAL_MIXED_COUNT: u64 = 8;
-const REQUESTS_PER_MIXED_CHECK: u64 = 200;
-/// A check that has more trials than this counts as several.
-const TRIALS_PER_MIXED_CHECK: u64 = 4;
 /// A check of one route gets a simultaneous trial for this many pairs of its class, up to a limit.
 const PAIRS_PER_SIMULTANEOUS_TRIAL: u64 = 81;
 const MAX_SIMULTANEOUS_TRIAL_COUNT: u64 = 243;
@@ -27,7 +21,6 @@ const ROUTE_PARTNER_COUNT: usize = 8;
 const RECENT_PARTNER_COUNT: usize = 32;
 const MAX_SAMPLE_COUNT: usize = 1024;
 const MAX_SAMPLE_BYTES: usize = 32 << 20;
-const MAX_CLASS_COUNT: usize = 1 << 16;
 
 /// What relates a request to others.
 pub(super) struct Features {
@@ -55,39 +48,11 @@ pub(super) struct Plan<T> {
     pub check_index: u32,
 }
 
-/// The sorted routes of two requests, and whether those conflict.
-type Class = ([RouteKey; 2], bool);
-
-#[derive(Default)]
-struct ClassCounts {
-    pair_count: u64,
-    check_count: u32,
-}
-
 pub(super) struct Planner<T> {
     samples: VecDeque<Rc<T>>,
     byte_count: usize,
     samples_by_route: HashMap<RouteKey, VecDeque<Weak<T>>>,
-    classes: HashMap<Class, ClassCounts>,
-    request_count: u64,
-    /// How many of the initial checks of two routes remain.
-    initial_mixed_count: u64,
-    /// The further such checks.
-    mixed_count: u64,
-}
-
-impl<T> Default for Planner<T> {
-    fn default() -> Self {
-        Self {
-            samples: VecDeque::new(),
-            byte_count: 0,
-            samples_by_route: HashMap::default(),
-            classes: HashMap::default(),
-            request_count: 0,
-            initial_mixed_count: INITIAL_MIXED_COUNT,
-            mixed_count: 0,
-        }
-    }
+    pub counter: CheckCounter,
 }
 
 impl Features {
@@ -129,14 +94,23 @@ impl<T: Sample> Plan<T> {
 }
 
 impl<T: Sample> Planner<T> {
+    pub fn new(counter: CheckCounter) -> Self {
+        Self {
+            samples: VecDeque::new(),
+            byte_count: 0,
+            samples_by_route: HashMap::default(),
+            counter,
+        }
+    }
+
     /// Returns the checks of `sample` with earlier ones.
     pub fn add_sample(&mut self, sample: T) -> Vec<Plan<T>> {
         let (sample, mut plans) = (Rc::new(sample), Vec::new());
-        self.request_count += 1;
+        self.counter.count_request();
         let mut partners = self.list_partners(sample.get_features());
         partners.sort_by_key(|partner| partner.0);
         for partners in partners.chunk_by(|left, right| left.0 == right.0) {
-            let Some(check_index) = self.count_pair(partners[0].0) else { continue };
+            let Some(check_index) = self.counter.count_pair(partners[0].0) else { continue };
             let rank =
                 |it: &&Rc<T>| sample.get_features().count_different_inputs(it.get_features());
             let partner = partners.iter().map(|it| &it.1).max_by_key(rank).expect("it has one");
@@ -154,7 +128,7 @@ impl<T: Sample> Planner<T> {
     /// Delays the next checks of two routes if `plan` is one, and has had many trials.
     pub fn record_trials(&mut self, plan: &Plan<T>, trial_count: u64) {
         if plan.is_mixed() {
-            self.mixed_count += trial_count.saturating_sub(1) / TRIALS_PER_MIXED_CHECK;
+            self.counter.count_mixed_trials(trial_count);
         }
     }
 
@@ -163,28 +137,6 @@ impl<T: Sample> Planner<T> {
         let recent = self.samples.range(self.samples.len().saturating_sub(RECENT_PARTNER_COUNT)..);
         let classify = |other: Rc<T>| Some((features.classify_pair(other.get_features())?, other));
         same_route.filter_map(Weak::upgrade).chain(recent.cloned()).filter_map(classify).collect()
-    }
-
-    /// Returns the index of the check if this pair of `class` gets one.
-    fn count_pair(&mut self, class: Class) -> Option<u32> {
-        if self.classes.len() == MAX_CLASS_COUNT && !self.classes.contains_key(&class) {
-            return None;
-        }
-        let (counts, is_mixed) = (self.classes.entry(class).or_default(), class.0[0] != class.0[1]);
-        counts.pair_count += 1;
-        let max_mixed_count = self.request_count / REQUESTS_PER_MIXED_CHECK;
-        if counts.pair_count < GROWTH_FACTOR.saturating_pow(counts.check_count)
-            || (is_mixed && self.initial_mixed_count == 0 && self.mixed_count >= max_mixed_count)
-        {
-            return None;
-        }
-        match self.initial_mixed_count {
-            _ if !is_mixed => {}
-            0 => self.mixed_count += 1,
-            _ => self.initial_mixed_count -= 1,
-        }
-        counts.check_count += 1;
-        Some(counts.check_count - 1)
     }
 
     fn store_sample(&mut self, sample: Rc<T>) {

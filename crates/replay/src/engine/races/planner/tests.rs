@@ -32,7 +32,7 @@ fn only_requests_that_can_overlap_are_a_pair() {
         ),
     ];
     for (name, features, expected) in cases {
-        let mut planner = Planner::default();
+        let mut planner = Planner::new(CheckCounter::default());
         planner.add_sample(Features { conflict_hashes: vec![7], ..create_features(1, 1, 0..10) });
         assert_eq!(planner.add_sample(features).len(), usize::from(expected), "{name}");
     }
@@ -40,7 +40,7 @@ fn only_requests_that_can_overlap_are_a_pair() {
 
 #[test]
 fn the_partner_is_the_most_different_request() {
-    let (mut planner, mut plans) = (Planner::default(), Vec::new());
+    let (mut planner, mut plans) = (Planner::new(CheckCounter::default()), Vec::new());
     for (session, input_hash) in [(0, 1), (1, 2), (2, 1), (3, 1)] {
         let input_hashes = vec![input_hash];
         plans = planner.add_sample(Features { input_hashes, ..create_features(1, session, 0..1) });
@@ -50,7 +50,7 @@ fn the_partner_is_the_most_different_request() {
 
 #[test]
 fn checks_and_memory_are_bounded() {
-    let (mut planner, mut counts) = (Planner::default(), [0, 0]);
+    let (mut planner, mut counts) = (Planner::new(CheckCounter::default()), [0, 0]);
     for index in 0..20_100 {
         let features = create_features(index % 20, index % 4001, index..index + 10);
         for plan in planner.add_sample(features) {
@@ -67,7 +67,8 @@ fn checks_and_memory_are_bounded() {
 
 #[test]
 fn trials_are_a_small_share_of_many_requests_even_if_each_check_of_two_routes_is_long() {
-    let (mut planner, mut total_count, mut max_simultaneous_count) = (Planner::default(), 0, 0);
+    let (mut planner, mut total_count, mut max_simultaneous_count) =
+        (Planner::new(CheckCounter::default()), 0, 0);
     for index in 0..100_000 {
         for plan in planner.add_sample(create_features(index % 20, index % 4001, index..index + 10))
         {
