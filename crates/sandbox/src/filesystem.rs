@@ -48,7 +48,7 @@ pub(crate) struct Filesystem {
     pub(crate) files: Vec<GeneratedFile>,
 }
 
-/// A host directory behind an overlay, or a read-only regular file.
+/// A host directory behind an overlay, or a read-only regular file behind one or copied.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Mount {
     /// Canonical.

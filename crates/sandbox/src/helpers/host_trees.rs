@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use rustix::fs::{CWD, FileType, Stat, fstat};
+use rustix::fs::{AtFlags, CWD, FileType, Stat, fstat, statat};
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, OpenTreeFlags, fsconfig_create, fsconfig_set_flag,
     fsconfig_set_string, fsmount, fsopen, open_tree,
@@ -19,9 +19,16 @@ use crate::{DataSource, get_sandbox_user};
 
 /// One detached mount for each entry of a [`Filesystem`], in the same order.
 pub(super) struct HostTrees {
-    pub(super) mounts: Vec<OwnedFd>,
+    pub(super) mounts: Vec<MountTrees>,
     pub(super) data_directories: Vec<OwnedFd>,
     pub(super) fuse_device: Option<OwnedFd>,
+}
+
+/// The detached mounts of one [`Mount`].
+pub(super) struct MountTrees {
+    pub(super) source: OwnedFd,
+    /// The directory of a declared file, unless it cannot be cloned or the file is a mount point.
+    pub(super) parent: Option<OwnedFd>,
 }
 
 impl HostTrees {
@@ -71,7 +78,7 @@ fn clone_tree(path: &Path) -> Result<OwnedFd> {
     Ok(tree)
 }
 
-fn open_mount(mount: &Mount, is_privileged: bool) -> Result<OwnedFd> {
+fn open_mount(mount: &Mount, is_privileged: bool) -> Result<MountTrees> {
     let path = mount.source.display();
     let tree = clone_tree(&mount.source)?;
     let status = fstat(&tree).describe(format_args!("inspect {path}"))?;
@@ -84,15 +91,36 @@ fn open_mount(mount: &Mount, is_privileged: bool) -> Result<OwnedFd> {
         return Err(SandboxError::InvalidSpec(message));
     }
     if is_privileged && mount.is_declared && is_private(&status) {
-        let action = format_args!("give uid {} access to {path}", get_sandbox_user().uid);
-        let namespace = create_owner_mapping(&status)?.describe(action)?;
-        syscalls::configure_tree(tree.as_fd(), Some(namespace.as_fd())).describe_with_fix(
-            action,
-            "Its filesystem has no ID-mapped mounts, so make it readable by all users \
-             (chmod -R o+rX), or run the worker as an ordinary user",
-        )?;
+        map_owner(&tree, &status, &mount.source)?;
     }
-    Ok(tree)
+    let needs_parent = mount.is_declared && FileType::from_raw_mode(status.st_mode).is_file();
+    let parent = needs_parent.then(|| open_parent(&mount.source, &status, is_privileged));
+    Ok(MountTrees { source: tree, parent: parent.flatten() })
+}
+
+/// Returns a tree of the directory that has the file at `path`, whose status is `file_status`.
+fn open_parent(path: &Path, file_status: &Stat, is_privileged: bool) -> Option<OwnedFd> {
+    let tree = clone_tree(path.parent()?).ok()?;
+    let entry = statat(&tree, path.file_name()?, AtFlags::SYMLINK_NOFOLLOW).ok()?;
+    if (entry.st_dev, entry.st_ino) != (file_status.st_dev, file_status.st_ino) {
+        return None;
+    }
+    let statuses = [file_status, &fstat(&tree).ok()?];
+    if is_privileged && let Some(status) = statuses.into_iter().find(|status| is_private(status)) {
+        map_owner(&tree, status, path).ok()?;
+    }
+    Some(tree)
+}
+
+/// Gives the sandbox user the access of the owner in `status` to `tree`, which has `path`.
+fn map_owner(tree: &OwnedFd, status: &Stat, path: &Path) -> Result<()> {
+    let action = format_args!("give uid {} access to {}", get_sandbox_user().uid, path.display());
+    let namespace = create_owner_mapping(status)?.describe(action)?;
+    syscalls::configure_tree(tree.as_fd(), Some(namespace.as_fd())).describe_with_fix(
+        action,
+        "Its filesystem has no ID-mapped mounts, so make it readable by all users \
+         (chmod -R o+rX), or run the worker as an ordinary user",
+    )
 }
 
 /// Whether the sandbox user could not use the mount at all. Only then is its owner mapped: a

@@ -4,20 +4,22 @@ use std::ffi::CString;
 use std::fs;
 use std::io::{self, Write};
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{CWD, FileType, Mode, fstat, mknodat};
 use rustix::mount::{MountFlags, MoveMountFlags, mount, move_mount};
 use serde::{Deserialize, Serialize};
 
-use super::host_trees::HostTrees;
+use super::host_trees::{HostTrees, MountTrees};
 use crate::DataSource;
 use crate::error::{Result, SetupContext};
 use crate::filesystem::{Filesystem, Mount};
 
 /// The tmpfs covers the host's `/tmp`, which exists everywhere and is no longer needed.
 const STAGING_DIRECTORY: &str = "/tmp";
+/// A tmpfs for copies of host files, which do not count as written files.
+const COPY_DIRECTORY: &str = "/tmp/copies";
 const BYTES_PER_INODE: u64 = 4096;
 
 /// A staged path and its place in the sandbox.
@@ -47,6 +49,8 @@ pub(super) fn stage_filesystem(
         1024 + scratch_bytes / BYTES_PER_INODE
     );
     mount_filesystem("tmpfs", Path::new(STAGING_DIRECTORY), options)
+        .and_then(|()| fs::create_dir(COPY_DIRECTORY))
+        .and_then(|()| mount_filesystem("tmpfs", Path::new(COPY_DIRECTORY), "mode=700".into()))
         .describe("mount the scratch tmpfs")?;
     let mut paths = (0..).map(|index| Path::new(STAGING_DIRECTORY).join(index.to_string()));
     let mut allocate_path = || paths.next().unwrap_or_default();
@@ -85,14 +89,53 @@ pub(super) fn stage_filesystem(
     Ok(bindings)
 }
 
-/// A directory goes behind an overlay, because a read-only bind mount would still let a process
-/// connect to the unix sockets and FIFOs in it.
-fn stage_mount(mount: &Mount, tree: &OwnedFd, path: PathBuf) -> Result<Binding> {
-    let (action, target) = (format_args!("stage {}", mount.source.display()), mount.target.clone());
-    if FileType::from_raw_mode(fstat(tree).describe(action)?.st_mode) == FileType::RegularFile {
-        write_file(&path, b"").and_then(|()| attach_tree(tree, &path)).describe(action)?;
-        return Ok(Binding { source: path, target, is_writable: false });
+/// No host inode is bound into the sandbox. A read-only bind mount would still let a process lock a
+/// file against production, and connect to the unix sockets and FIFOs in a directory.
+fn stage_mount(mount: &Mount, trees: &MountTrees, path: PathBuf) -> Result<Binding> {
+    let action = format_args!("stage {}", mount.source.display());
+    let is_directory =
+        FileType::from_raw_mode(fstat(&trees.source).describe(action)?.st_mode).is_dir();
+    let source = if is_directory {
+        mount_overlay(mount, &trees.source, &path)?
+    } else if let Some(file_path) = stage_file_in_overlay(mount, trees, &path) {
+        file_path
+    } else {
+        copy_file(&trees.source, &path).describe(action)?
+    };
+    Ok(Binding { source, target: mount.target.clone(), is_writable: is_directory })
+}
+
+/// Returns the file's path in an overlay of its directory, which costs no memory. The sandbox sees
+/// no other entry of that directory.
+fn stage_file_in_overlay(mount: &Mount, trees: &MountTrees, path: &Path) -> Option<PathBuf> {
+    let merged = mount_overlay(mount, trees.parent.as_ref()?, path).ok()?;
+    Some(merged.join(mount.source.file_name()?)).filter(|path| fs::File::open(path).is_ok())
+}
+
+/// Returns the path of a copy of the file that `tree` has.
+fn copy_file(tree: &OwnedFd, path: &Path) -> io::Result<PathBuf> {
+    let copy_path = Path::new(COPY_DIRECTORY).join(path.file_name().unwrap_or_default());
+    let original_path = path.with_extension("original");
+    write_file(&original_path, b"").and_then(|()| attach_tree(tree, &original_path))?;
+    let (mut copy, metadata) = (fs::File::create_new(&copy_path)?, original_path.metadata()?);
+    match fs::File::open(original_path) {
+        Ok(mut original) => {
+            io::copy(&mut original, &mut copy)?;
+            copy.set_permissions(metadata.permissions())?;
+        }
+        // It stays unreadable, which fails only a process that needs it.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            copy.set_permissions(fs::Permissions::from_mode(0))?;
+        }
+        Err(error) => return Err(error),
     }
+    copy.set_modified(metadata.modified()?)?;
+    Ok(copy_path)
+}
+
+/// Mounts an overlay of the directory `tree` below `path`, and returns its mount point.
+fn mount_overlay(mount: &Mount, tree: &OwnedFd, path: &Path) -> Result<PathBuf> {
+    let action = format_args!("stage {}", mount.source.display());
     let [lower, upper, work, merged] =
         ["lower", "upper", "work", "merged"].map(|name| path.join(name));
     [&lower, &upper, &work, &merged]
@@ -115,7 +158,7 @@ fn stage_mount(mount: &Mount, tree: &OwnedFd, path: PathBuf) -> Result<Binding> 
         format_args!("mount an overlay of {}", mount.source.display()),
         "The sandbox needs Linux 5.12 or later with the overlay module loaded",
     )?;
-    Ok(Binding { source: merged, target, is_writable: true })
+    Ok(merged)
 }
 
 /// A whiteout hides a path even if the host creates it later.

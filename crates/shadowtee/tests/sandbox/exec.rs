@@ -76,6 +76,39 @@ fn root_can_mount_a_private_directory_but_a_private_file_in_a_public_one_stays_u
 }
 
 #[test]
+fn a_lock_on_a_mounted_file_does_not_reach_the_host() {
+    let workspaces = USERS.map(Workspace::create);
+    enter_test_network(&workspaces[0]);
+    for workspace @ &Workspace { user, .. } in &workspaces {
+        let names = ["public/file", "private/file", "private/private-file", "other/mount-point"];
+        let paths = names.map(|name| workspace.write_file(name, "contents\n"));
+        workspace.write_file("public/sibling", "");
+        let bound_path = workspace.write_file("bound", "bound\n");
+        rustix::mount::mount_bind(bound_path, &paths[3]).unwrap();
+        if user == User::Root {
+            set_mode(&paths[2], 0o600);
+            set_mode(&workspace.path().join("private"), 0o700);
+        }
+        let mut options = vec!["--workdir", "."];
+        options.extend(names.iter().flat_map(|name| ["--mount", name]));
+        let script = r#"for name; do exec {file}<"$name" && flock $file && cat "$name"; done
+            ls public; read"#;
+        let mut command = workspace.create_exec_command(&options);
+        command.args(["bash", "-c", script, "bash"]).args(names);
+        let mut child =
+            ChildGuard(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
+        let lines = BufReader::new(child.0.stdout.take().unwrap()).lines().take(5);
+        let lines = Vec::from_iter(lines.map(Result::unwrap));
+        assert_eq!(lines, ["contents", "contents", "contents", "bound", "file"], "{user:?}");
+        for path in &paths {
+            let result = std::fs::File::open(path).unwrap().try_lock();
+            assert!(result.is_ok(), "{user:?} has locked {}", path.display());
+        }
+        rustix::mount::unmount(&paths[3], rustix::mount::UnmountFlags::DETACH).unwrap();
+    }
+}
+
+#[test]
 fn a_secret_stays_hidden_behind_a_symbolic_link() {
     let workspace = Workspace::create(User::Ordinary);
     workspace.write_file("shadowtee.toml", "masking.key_file = 'key-link'");
