@@ -13,7 +13,7 @@ use shadowtee_config::{ForwardProxyConfig, ProxyConfig};
 use shadowtee_tee::Tee;
 use socket2::SockRef;
 use tokio::net::{TcpListener, UnixListener};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
 
 use crate::error::StartError;
@@ -78,6 +78,7 @@ pub struct Proxy {
     tee: Option<Tee>,
     queues: Vec<mpsc::Sender<Accepted>>,
     threads: Vec<JoinHandle<()>>,
+    connection_notifier: Arc<Notify>,
 }
 
 impl Proxy {
@@ -105,7 +106,7 @@ impl Proxy {
         let workers: io::Result<_> =
             (0..thread_count).map(|_| spawn_worker(settings.clone())).collect();
         let (queues, threads) = workers.map_err(StartError::Thread)?;
-        Ok(Self { listeners, tee, queues, threads })
+        Ok(Self { listeners, tee, queues, threads, connection_notifier: Arc::default() })
     }
 
     /// The address on which the proxy listens.
@@ -113,9 +114,14 @@ impl Proxy {
         self.listeners.tcp.local_addr()
     }
 
+    /// Returns a future that completes once [`Proxy::serve`] has accepted a connection.
+    pub fn wait_for_connection(&self) -> impl Future<Output = ()> + use<> {
+        self.connection_notifier.clone().notified_owned()
+    }
+
     /// Serves until `shutdown` completes or a successor takes over, then drains.
     pub async fn serve(self, shutdown: impl Future<Output = ()>) -> io::Result<()> {
-        let Self { listeners, tee, queues, threads } = self;
+        let Self { listeners, tee, queues, threads, connection_notifier } = self;
         let mut shutdown = pin!(shutdown);
         if let Some(predecessor) = listeners.predecessor {
             let mut predecessor = Predecessor::new(predecessor)?;
@@ -146,7 +152,7 @@ impl Proxy {
                 None => pending().await,
             }
         };
-        let acceptor = Acceptor { listener: &listener, queues };
+        let acceptor = Acceptor { listener: &listener, queues, connection_notifier };
         tokio::select! {
             result = acceptor.run() => result?,
             () = successor => tracing::info!("a successor took over; draining"),
@@ -171,6 +177,7 @@ async fn join_threads(threads: Vec<JoinHandle<()>>) -> io::Result<()> {
 struct Acceptor<'a> {
     listener: &'a TcpListener,
     queues: Vec<mpsc::Sender<Accepted>>,
+    connection_notifier: Arc<Notify>,
 }
 
 impl Acceptor<'_> {
@@ -185,7 +192,10 @@ impl Acceptor<'_> {
                 result.and_then(|(stream, address)| Ok((stream.into_std()?, address.ip())));
             let is_repeat = std::mem::replace(&mut was_failing, result.is_err());
             match result {
-                Ok(accepted) => permit.send(accepted),
+                Ok(accepted) => {
+                    permit.send(accepted);
+                    self.connection_notifier.notify_one();
+                }
                 Err(_) if is_repeat => sleep(RETRY_INTERVAL).await,
                 Err(error) => tracing::warn!(%error, "cannot accept a connection"),
             }

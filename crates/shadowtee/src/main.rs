@@ -36,7 +36,11 @@ fn main() -> ExitCode {
         Some(helper) => {
             Cli { command: commands::Command::for_helper(helper), log_format: LogFormat::Text }
         }
-        None => Cli::parse(),
+        None => {
+            // `up` executes /proc/self/exe, after which the kernel names the process `exe`.
+            let _ = rustix::thread::set_name(c"shadowtee");
+            Cli::parse()
+        }
     };
     if cli.command.is_long_running() {
         shadowtee_logging::enable_background_writes();

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
+use rustix::process::{Signal, getppid, kill_process};
 use shadowtee_config::ProxyConfig;
 use shadowtee_proxy::{Mode, Proxy, ProxyOptions};
 use shadowtee_tee::{Tee, TeeOptions};
@@ -33,6 +34,9 @@ pub struct ProxyArguments {
     /// exits. No connection is refused.
     #[arg(long)]
     replace: bool,
+    /// For `up` and `setup`: sends SIGUSR1 to the parent process at the first connection.
+    #[arg(long, hide = true)]
+    notify_parent: bool,
 }
 
 /// One proxy, from the configuration file or the command line.
@@ -68,6 +72,13 @@ impl ProxyArguments {
         });
         let proxy = Proxy::bind(ProxyOptions { listen, replace: self.replace, mode, config, tee })?;
         tracing::info!("{role} listening on {}", proxy.local_address()?);
+        if self.notify_parent {
+            let first_connection = proxy.wait_for_connection();
+            tokio::spawn(async {
+                first_connection.await;
+                getppid().map(|parent| kill_process(parent, Signal::USR1))
+            });
+        }
         proxy.serve(shutdown).await?;
         Ok(ExitCode::SUCCESS)
     }

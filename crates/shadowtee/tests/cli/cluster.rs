@@ -1,6 +1,6 @@
 use std::fs;
-use std::io::{BufRead, BufReader};
-use std::net::TcpListener;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::Stdio;
 
@@ -132,6 +132,37 @@ fn up_fails_with_the_output_of_a_node_that_cannot_start() {
 }
 
 #[test]
+fn a_gateway_with_clients_outlives_a_failed_start_of_up() {
+    let directory = tempfile::tempdir().unwrap();
+    let (directory, source) = (directory.path(), TcpListener::bind("127.0.0.1:0").unwrap());
+    initialize(directory);
+    let path = directory.join("shadowtee.toml");
+    let additions = format!(
+        "[database]\nsource_url = 'postgres://reader@{}/shop'\naddresses = ['db.test:5432']\n\
+         [service.v1]\ncommand = ['true']\nport = 1\n[replay]\ncandidate = 'v1'\n",
+        source.local_addr().unwrap()
+    );
+    fs::write(&path, fs::read_to_string(&path).unwrap() + &additions).unwrap();
+    let gateway_address =
+        Config::load(&path).unwrap().gateways.into_values().next().unwrap().listen;
+    let send_request = || {
+        let mut stream = TcpStream::connect(gateway_address).ok()?;
+        stream.write_all(b"GET / HTTP/1.1\r\nHost: shop.test\r\n\r\n").ok()?;
+        BufReader::new(stream).lines().next()?.ok()
+    };
+    let mut command = build_command(directory, &["up", "--json"]);
+    let mut supervisor = ChildGuard(command.stdout(Stdio::piped()).spawn().unwrap());
+    wait_until("the gateway answers", send_request);
+    // The snapshot waits for the source until now, and then fails.
+    drop(source);
+    let line = BufReader::new(supervisor.0.stdout.as_mut().unwrap()).lines().next();
+    let started: Value = serde_json::from_str(&line.expect("`up` has exited").unwrap()).unwrap();
+    assert!(started["run"].is_null() && !is_healthy(&started), "{started}");
+    assert_contains(&send_request().expect("the gateway has stopped"), "502");
+    stop_cluster(supervisor);
+}
+
+#[test]
 fn nodes_work_without_their_output_log_files_and_metrics_address() {
     let directory = tempfile::tempdir().unwrap();
     let directory = directory.path();
@@ -152,7 +183,7 @@ fn nodes_work_without_their_output_log_files_and_metrics_address() {
     let supervisor = ChildGuard(command.spawn().unwrap());
     wait_for_status(directory, "the cluster is healthy", is_healthy);
     drop(occupant);
-    wait_until("the metrics listener", || std::net::TcpStream::connect(metrics_address).ok());
+    wait_until("the metrics listener", || TcpStream::connect(metrics_address).ok());
     stop_cluster(supervisor);
 }
 

@@ -69,31 +69,48 @@ pub struct Arguments {
 // The proxies' lives are tied to the main thread, which spawns them. A snapshot needs the other threads.
 #[tokio::main(worker_threads = 2)]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let (config, config_path) = (arguments.config.load()?, &arguments.config.config);
+    let config = arguments.config.load()?;
     check_user(&config.cluster.data_directory)?;
     shadowtee_agent::harden_process(config.capture.allow_swap)?;
-    let read_database = async |row_count| match &config.database {
-        Some(database) => DatabaseSample::read(database, row_count).await.map(Some),
-        None => Ok(None),
-    };
     // A wrong `source_url` must not cost a whole sample.
-    read_database(0).await?;
-    let captures = sample_traffic(&config, &arguments).await?;
+    read_database(&config, 0).await?;
+    let (mut nodes, sample) = start_sampling(&config, &arguments)?;
+    // Production may depend on the proxies, so they also run during the trial.
+    let task = async { write_draft(&config, &arguments, sample.await?).await };
+    let result = nodes.watch_during(Box::pin(task)).await;
+    nodes.stop().await;
+    result
+}
+
+async fn read_database(
+    config: &Config,
+    row_count: usize,
+) -> anyhow::Result<Option<DatabaseSample>> {
+    let Some(database) = &config.database else { return Ok(None) };
+    Ok(Some(DatabaseSample::read(database, row_count).await?))
+}
+
+async fn write_draft(
+    config: &Config,
+    arguments: &Arguments,
+    captures: Vec<RawCapture>,
+) -> anyhow::Result<ExitCode> {
+    let config_path = &arguments.config.config;
     let (samples, ended_at) =
         (Vec::from_iter(captures.iter().map(Sample::from)), SystemTime::now());
     print_diagnostic!("Drafting the policy from {} exchanges", samples.len());
     // The sampled requests have written their rows by now.
-    let database = read_database(SAMPLED_ROW_COUNT).await?;
-    let mut draft = draft_policy(&samples, database.as_ref(), &list_variables(&config)).await?;
+    let database = read_database(config, SAMPLED_ROW_COUNT).await?;
+    let mut draft = draft_policy(&samples, database.as_ref(), &list_variables(config)).await?;
 
     let mut document = read_document(config_path)?;
-    let notes = complete_config(&config, &samples, database.as_ref(), &mut document);
+    let notes = complete_config(config, &samples, database.as_ref(), &mut document);
     write_file(config_path, &document.to_string())?;
     print_status!("In {}:", config_path.display());
     notes.iter().for_each(|note| print_status!("  {note}"));
 
     if config.replay.control.is_some() && !arguments.no_trial {
-        let notes = run_trial(&arguments, (captures, ended_at), &mut draft).await;
+        let notes = run_trial(arguments, (captures, ended_at), &mut draft).await;
         print_status!("In the trial:");
         for note in notes.unwrap_or_else(|error| vec![format!("The draft is untried: {error:#}")]) {
             print_status!("  {note}");
@@ -142,7 +159,11 @@ async fn run_trial(
     }
 }
 
-async fn sample_traffic(config: &Config, arguments: &Arguments) -> anyhow::Result<Vec<RawCapture>> {
+/// Starts the proxies that are not running. Also returns the future that samples the tees.
+fn start_sampling(
+    config: &Config,
+    arguments: &Arguments,
+) -> anyhow::Result<(Nodes, impl Future<Output = anyhow::Result<Vec<RawCapture>>>)> {
     ensure!(!config.agents.is_empty(), "the configuration has no [agent.NAME] section");
     let shutdown = listen_for_shutdown()?;
     let sockets = config.agents.keys().map(|name| config.get_agent_socket(name));
@@ -155,15 +176,13 @@ async fn sample_traffic(config: &Config, arguments: &Arguments) -> anyhow::Resul
         .inspect(|(role, name, address)| print_diagnostic!("Starting {role} {name} on {address}"))
         .map(|(role, name, _)| (role, name.as_str()));
     let config_path = std::path::absolute(&arguments.config.config)?;
-    let mut nodes = Nodes::spawn(config, &config_path, stopped_proxies)?;
+    let nodes = Nodes::spawn(config, &config_path, stopped_proxies)?;
     print_diagnostic!(
         "Send traffic now. The sample ends after {}, or with Ctrl-C.",
         humantime::format_duration(arguments.duration)
     );
-    let record = record_samples(&mut samplers, arguments.duration, arguments.sample_size, shutdown);
-    let samples = nodes.watch_during(record).await;
-    nodes.stop().await;
-    samples
+    let Arguments { duration, sample_size, .. } = *arguments;
+    Ok((nodes, async move { record_samples(&mut samplers, duration, sample_size, shutdown).await }))
 }
 
 /// Returns where a proposed version of the file at `path` is written.

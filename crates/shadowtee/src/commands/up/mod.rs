@@ -31,8 +31,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Starts every configured node on this machine, and keeps them running until Ctrl-C.
 ///
 /// It activates the policy. If replay.candidate is set and no run is live, it also creates a
-/// snapshot and starts a live run. The nodes, gateways included, end with this command, so run each
-/// under a service manager where real users depend on them.
+/// snapshot and starts a live run. If that fails, it exits, unless a gateway or a recorder has had a
+/// client. The nodes, gateways included, end with this command, so run each under a service manager
+/// where real users depend on them.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  shadowtee up\n  shadowtee up --no-run")]
 pub struct Arguments {
@@ -62,20 +63,24 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let shutdown = listen_for_shutdown()?;
     let mut nodes = Nodes::spawn(&admin.config, &config_path, admin.config.list_nodes())?;
     let supervise = async {
-        let mut run = nodes.watch_during(prepare_cluster(&admin, settings)).await?;
-        let starts_run =
-            run.is_none() && !arguments.no_run && admin.config.replay.candidate.is_some();
-        if starts_run {
-            start_snapshots(&admin, &mut nodes, &config_path).await?;
-            run = Some(nodes.watch_during(start_run(&admin, &StartArguments::default())).await?.id);
-        } else if run.is_some() && admin.config.database.is_some() {
-            nodes.spawn_snapshot_node(&admin.config)?;
+        let (mut run, mut problems) = (None, Vec::new());
+        match start_cluster(&admin, &mut nodes, &config_path, settings, arguments.no_run).await {
+            Ok(live_run) => run = live_run,
+            Err(error) if nodes.has_clients() => {
+                problems.push(format!("{error:#}"));
+                if admin.config.database.is_some()
+                    && starts_run(&admin, arguments.no_run)
+                    && let Err(error) = nodes.spawn_snapshot_node(&admin.config)
+                {
+                    problems.push(format!("{error:#}"));
+                }
+            }
+            Err(error) => return Err(error),
         }
-        let mut problems = Vec::new();
         if let Some(run) = run {
             tokio::select! {
                 found = wait_for_replay(&admin.controller, run) => problems = found,
-                result = nodes.restart_forever() => return result,
+                never = nodes.restart_forever() => match never {},
             }
         }
         if arguments.json {
@@ -84,6 +89,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         let print_readiness = async {
             let Some(run) = run else {
+                if !problems.is_empty() {
+                    return print_diagnostic!(
+                        "The start failed, but the nodes keep running, because a gateway or a \
+                         recorder has clients. Fix the problem, then use `shadowtee apply` and \
+                         `shadowtee run start`. Ctrl-C stops every node.\nProblem: {}",
+                        problems.join("\nProblem: ")
+                    );
+                }
                 return print_diagnostic!(
                     "Ready, capturing without a run. Ctrl-C stops every node."
                 );
@@ -99,9 +112,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 "Ready. Run {run} is live: see `shadowtee report`. Ctrl-C stops every node."
             );
         };
-        let print_changes = print_problem_changes(&admin.controller, problems.clone());
+        // A failed start is not among the controller's problems.
+        let known_problems = if run.is_some() { problems.clone() } else { Vec::new() };
+        let print_changes = print_problem_changes(&admin.controller, known_problems);
         tokio::select! {
-            result = nodes.restart_forever() => result,
+            never = nodes.restart_forever() => match never {},
             ((), result) = async { tokio::join!(print_readiness, print_changes) } => result,
         }
     };
@@ -111,6 +126,31 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     nodes.stop().await;
     result.map(|()| ExitCode::SUCCESS)
+}
+
+fn starts_run(admin: &Admin, no_run: bool) -> bool {
+    !no_run && admin.config.replay.candidate.is_some()
+}
+
+/// Activates `settings`, and returns the live run, which it starts if necessary.
+async fn start_cluster(
+    admin: &Admin,
+    nodes: &mut Nodes,
+    config_path: &Path,
+    settings: Settings,
+    no_run: bool,
+) -> anyhow::Result<Option<RunId>> {
+    let run = nodes.watch_during(prepare_cluster(admin, settings)).await?;
+    if run.is_none() && starts_run(admin, no_run) {
+        start_snapshots(admin, nodes, config_path).await?;
+        return Ok(Some(
+            nodes.watch_during(start_run(admin, &StartArguments::default())).await?.id,
+        ));
+    }
+    if run.is_some() && admin.config.database.is_some() {
+        nodes.spawn_snapshot_node(&admin.config)?;
+    }
+    Ok(run)
 }
 
 /// Returns the live run, if there is one.
@@ -139,13 +179,15 @@ async fn start_snapshots(
     let Some(database) = &admin.config.database else { return Ok(()) };
     print_diagnostic!("Creating a masked snapshot");
     // Only the node's follower gives a generation with a change log.
-    if database.snapshot.method != Some(SnapshotMethod::Copy) && can_follow(admin).await? {
+    if database.snapshot.method != Some(SnapshotMethod::Copy)
+        && nodes.watch_during(can_follow(admin)).await?
+    {
         let store = SnapshotStore::new(&admin.config);
         store.request_cut()?;
         nodes.spawn_snapshot_node(&admin.config)?;
         return nodes.watch_during(super::snapshot::wait_for_cut(&store)).await;
     }
-    let mut command = build_own_command(&["snapshot", "create"], config_path)?;
+    let mut command = build_own_command(&["snapshot", "create"], config_path);
     let create = async { Ok(command.stdout(std::io::stderr()).status().await?) };
     let status = nodes.watch_during(create).await?;
     ensure!(status.success(), "`shadowtee snapshot create` ended with {status}");
