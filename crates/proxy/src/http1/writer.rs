@@ -8,10 +8,13 @@ use http::{Method, StatusCode};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use super::reader::RETAINED_BUFFER_BYTES;
-use crate::message::{BodySink, BodySize, Frame, Request, RequestSink, Response, ResponseSink};
+use crate::message::{
+    BodySink, BodySize, Frame, Request, RequestSink, Response, ResponseSink, allows_body,
+};
 use crate::socket::{Socket, Transport};
 
 const CHUNKED_LINE: &[u8] = b"transfer-encoding: chunked\r\n";
+const EMPTY_BODY_LINE: &[u8] = b"content-length: 0\r\n";
 /// Smaller data is buffered, so that it shares a system call with what follows.
 const MIN_DIRECT_WRITE_BYTES: usize = 16 << 10;
 
@@ -85,7 +88,7 @@ impl Writer {
             && !request.fields.contains("content-length")
         {
             // HTTP/2 needs no length for an empty body, but some HTTP/1.1 servers answer 411.
-            self.push(&[b"content-length: 0\r\n"]);
+            self.push(&[EMPTY_BODY_LINE]);
         }
         self.push(&[b"\r\n"]);
     }
@@ -207,6 +210,13 @@ impl ResponseSink for Writer {
             body_size = BodySize::Unknown;
         } else {
             self.push(&[response.fields.as_lines()]);
+        }
+        if body_size == BodySize::Empty
+            && allows_body(status, is_head)
+            && !response.fields.contains("content-length")
+        {
+            // An HTTP/2 response can end with its head, and then needs no length.
+            self.push(&[EMPTY_BODY_LINE]);
         }
         if let Some(protocols) = &response.upgrade {
             self.push(&[b"connection: upgrade\r\nupgrade: ", protocols, b"\r\n"]);

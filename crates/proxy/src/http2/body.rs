@@ -1,6 +1,10 @@
 //! The two directions of a stream's body, with flow control.
 
+use std::cell::{RefCell, RefMut};
+use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
+use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -13,9 +17,58 @@ use crate::message::{BodySize, BodySource, Fields, Frame};
 /// How long the last bytes of a body with a length wait for the end of the stream.
 const END_TIMEOUT: Duration = Duration::from_millis(50);
 
-pub(super) struct Incoming {
+/// The receiving side of a stream. Its clones share the stream.
+#[derive(Clone)]
+pub(super) struct Receiver(Rc<RefCell<ReceiverState>>);
+
+struct ReceiverState {
     stream: RecvStream,
-    /// The last DATA frame. Its window is released only after it has been forwarded.
+    /// The DATA that [`Receiver::coalesce_frames`] has taken. The stream's window bounds it.
+    buffer: BytesMut,
+    /// How the DATA after `buffer` ended.
+    end: Option<Result<(), h2::Error>>,
+}
+
+impl Receiver {
+    pub fn new(stream: RecvStream) -> Self {
+        Self(Rc::new(RefCell::new(ReceiverState { stream, buffer: BytesMut::new(), end: None })))
+    }
+
+    /// Moves the DATA frames that are not being read into one buffer. `h2` needs about 256 bytes
+    /// for each frame that it holds, and closes a connection that has too many small ones.
+    ///
+    /// The task that reads the body must poll this, after the reader.
+    pub async fn coalesce_frames(&self) -> Infallible {
+        poll_fn(|context| {
+            let state = &mut *self.0.borrow_mut();
+            while state.end.is_none() {
+                match ready!(state.stream.poll_data(context)) {
+                    Some(Ok(data)) => state.buffer.extend_from_slice(&data),
+                    end => state.end = Some(end.transpose().map(drop)),
+                }
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    fn poll_data(&self, context: &mut Context<'_>) -> Poll<Result<Option<Bytes>, h2::Error>> {
+        let state = &mut *self.0.borrow_mut();
+        if !state.buffer.is_empty() {
+            return Poll::Ready(Ok(Some(std::mem::take(&mut state.buffer).freeze())));
+        }
+        state.end.take_if(|end| end.is_err()).transpose()?;
+        state.stream.poll_data(context).map(Option::transpose)
+    }
+
+    fn borrow_stream(&self) -> RefMut<'_, RecvStream> {
+        RefMut::map(self.0.borrow_mut(), |state| &mut state.stream)
+    }
+}
+
+pub(super) struct Incoming {
+    receiver: Receiver,
+    /// The last DATA. Its window is released only after it has been forwarded.
     data: Bytes,
     is_data_taken: bool,
     /// What `Content-Length` still promises. At zero, the body ends for an HTTP/1.1 receiver.
@@ -25,11 +78,11 @@ pub(super) struct Incoming {
 }
 
 impl Incoming {
-    pub fn new(stream: RecvStream, body_size: BodySize) -> Self {
+    pub fn new(receiver: Receiver, body_size: BodySize) -> Self {
         let remaining = if let BodySize::Known(length) = body_size { Some(length) } else { None };
         let has_ended = body_size == BodySize::Empty;
         Self {
-            stream,
+            receiver,
             data: Bytes::new(),
             is_data_taken: true,
             remaining,
@@ -40,11 +93,12 @@ impl Incoming {
 
     /// Receives DATA or the end of the stream.
     async fn receive(&mut self) -> Result<Option<Bytes>, h2::Error> {
-        let data = self.stream.data().await.transpose()?;
+        let data = poll_fn(|context| self.receiver.poll_data(context)).await?;
         if data.is_none() {
-            self.trailers = self.stream.trailers().await?.as_ref().map(to_fields);
+            let trailers = poll_fn(|context| self.receiver.borrow_stream().poll_trailers(context));
+            self.trailers = trailers.await?.as_ref().map(to_fields);
         }
-        self.has_ended = data.is_none() || self.stream.is_end_stream();
+        self.has_ended = data.is_none() || self.receiver.borrow_stream().is_end_stream();
         Ok(data)
     }
 }
@@ -58,7 +112,8 @@ impl BodySource for Incoming {
     }
 
     async fn fill(&mut self) -> io::Result<()> {
-        let _ = self.stream.flow_control().release_capacity(std::mem::take(&mut self.data).len());
+        let byte_count = std::mem::take(&mut self.data).len();
+        let _ = self.receiver.borrow_stream().flow_control().release_capacity(byte_count);
         self.data = self.receive().await.map_err(io::Error::other)?.unwrap_or_default();
         self.remaining = self.remaining.map(|length| length.saturating_sub(self.data.len() as u64));
         // Set before the next wait, which a retry may cancel.

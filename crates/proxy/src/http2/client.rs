@@ -11,7 +11,7 @@ use h2::client::{ResponseFuture, SendRequest};
 use http::Method;
 use shadowtee_capture::Scheme;
 
-use super::body::{Incoming, Outgoing};
+use super::body::{Incoming, Outgoing, Receiver};
 use super::convert::{from_request, to_response};
 use super::{MAX_UPSTREAM_STREAM_COUNT, STREAM_WINDOW_BYTES};
 use crate::error::ExchangeError;
@@ -183,7 +183,7 @@ impl ResponseSource for ResponseStream {
         }
         let (head, stream) = (&mut self.head).await.map_err(io::Error::other)?.into_parts();
         let response = to_response(&head, self.is_head, stream.is_end_stream())?;
-        self.body = Some(Incoming::new(stream, response.body_size));
+        self.body = Some(Incoming::new(Receiver::new(stream), response.body_size));
         Ok(response)
     }
 }

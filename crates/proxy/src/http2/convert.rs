@@ -110,9 +110,6 @@ pub(super) fn to_response(
     if !allows_body(head.status, is_head) {
         return Ok(Response::new(head.status, fields, BodySize::Empty));
     }
-    if has_ended && !head.headers.contains_key(CONTENT_LENGTH) {
-        fields.push(CONTENT_LENGTH.as_ref(), b"0");
-    }
     let mut body_size = get_body_size(&head.headers, has_ended)?;
     if !has_ended && (body_size == BodySize::Empty || head.headers.contains_key(TRAILER)) {
         // Trailers may follow, which HTTP/1.1 cannot send after a body with a length.

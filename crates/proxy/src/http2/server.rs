@@ -14,7 +14,7 @@ use h2::{Reason, RecvStream};
 use http::Method;
 use tokio::time::timeout;
 
-use super::body::{Incoming, Outgoing};
+use super::body::{Incoming, Outgoing, Receiver};
 use super::convert::{from_response, to_request};
 use super::{MAX_CLIENT_STREAM_COUNT, STREAM_WINDOW_BYTES};
 use crate::error::ExchangeError;
@@ -102,9 +102,14 @@ async fn serve_stream(
     let is_grpc = request.as_ref().is_ok_and(Request::is_grpc);
     let result = match request {
         Ok(request) => {
-            let body = Incoming::new(stream, request.body_size);
+            let receiver = Receiver::new(stream);
+            let body = Incoming::new(receiver.clone(), request.body_size);
             let mut source = RequestStream { body, responder: &responder };
-            forward_request(&client, request, &mut source, &mut sink).await
+            tokio::select! {
+                biased;
+                result = forward_request(&client, request, &mut source, &mut sink) => result,
+                never = receiver.coalesce_frames() => match never {},
+            }
         }
         Err(refusal) => Err(refusal.into()),
     };

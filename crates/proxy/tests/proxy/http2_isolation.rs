@@ -151,3 +151,39 @@ fn assert_trailers_arrive(request: &str, extra_fields: &[u8]) {
     assert!(!head.contains("content-length"), "{head}");
     client.expect("4\r\npong\r\n0\r\nsum: 7\r\n\r\n");
 }
+
+#[test]
+fn small_frames_of_stalled_uploads_keep_the_client_connection_open() {
+    // Together they exceed h2's budget of 512 MiB, at 255 bytes for each frame.
+    const STREAM_COUNT: u32 = 12;
+    const FRAME_COUNT: usize = 250_000;
+    let (proxy, upstream) = start_http2_gateway();
+    let mut client = Http2Peer::connect(&proxy);
+    for stream_id in (1..2 * STREAM_COUNT).step_by(2) {
+        client.send_frame(HEADERS, END_HEADERS, stream_id, b"\x83\x86\x84\x01\x01a");
+    }
+    read_until_frame(&mut client, SETTINGS);
+    client.send_frame(SETTINGS, ACK, 0, b"");
+    for stream_id in (1..2 * STREAM_COUNT).step_by(2) {
+        client.0.0.write_all(&encode_frame(DATA, 0, stream_id, b"x").repeat(FRAME_COUNT)).unwrap();
+    }
+    client.send_frame(PING, 0, 0, &[0; 8]);
+    read_until_frame(&mut client, PING);
+    drop(upstream);
+}
+
+#[test]
+fn a_response_that_ends_with_its_head_gets_a_length_only_over_http1() {
+    let (proxy, upstream) = start_http2_gateway();
+    let mut client = Http2Peer::connect(&proxy);
+    client.send_frame(HEADERS, END_HEADERS | END_STREAM, 1, GET_HEAD);
+    let mut server = Http2Peer::accept(&upstream);
+    let stream_id = server.read_request("");
+    server.send_frame(HEADERS, END_HEADERS | END_STREAM, stream_id, OK_HEAD);
+    assert_eq!(read_until_frame(&mut client, HEADERS).1, OK_HEAD);
+    let mut client = proxy.connect();
+    client.send(GET);
+    let stream_id = server.read_request("");
+    server.send_frame(HEADERS, END_HEADERS | END_STREAM, stream_id, OK_HEAD);
+    client.expect("HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n");
+}
