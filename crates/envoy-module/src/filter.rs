@@ -177,12 +177,15 @@ impl Filter {
             return;
         }
         self.record_routed_request_head(stream);
-        let is_connect_failure = ["connection_failure", "connection_timeout", "overflow"]
-            .iter()
-            .any(|part| details.contains(part));
-        self.copy.fail(if is_connect_failure || !stream.has_upstream_connection() {
+        let is_unprocessed =
+            ["connection_failure", "connection_timeout", "overflow", "refused_stream"]
+                .iter()
+                .any(|part| details.contains(part))
+                || !stream.has_upstream_connection();
+        self.copy.fail(if is_unprocessed && !self.has_response_head {
             Failure::ConnectFailed
-        } else if details.contains("timeout") {
+        } else if details.contains("timeout") && self.config.direction == Direction::Inbound {
+            // In a call, this would mean that the caller gave up, but it has got a reset.
             Failure::Timeout
         } else if details.starts_with("upstream_reset") || is_reset {
             Failure::Reset

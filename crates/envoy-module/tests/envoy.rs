@@ -4,7 +4,7 @@
 mod support;
 
 use std::fs;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -230,6 +230,50 @@ fn an_exchange_that_ends_after_the_response_head_keeps_it_only_in_a_call() {
     let (user, _service) = start_response(envoy.users, &envoy.service);
     drop(user);
     envoy.wait_for_counter("inbound.dropped.aborted", 1);
+}
+
+#[test]
+fn a_call_that_envoy_resets_at_its_timeout_is_saved_as_a_reset() {
+    let mut agent = TestAgent::start();
+    let route = "{cluster: provider, timeout: 5s}";
+    let envoy = Envoy::start_with(
+        &agent.socket,
+        &EXAMPLE_CONFIG.replace("{cluster: provider}", route),
+        &[],
+    );
+    let mut reader = agent.accept(&build_config());
+    let mut client = Wire::connect(envoy.calls);
+    client.send(REQUEST);
+    let mut provider = envoy.provider.accept();
+    provider.read_until("ping");
+    provider.send(support::wire::PARTIAL_RESPONSE);
+    client.read_until("start");
+    assert_partial_response(wait_for_capture(&mut reader), Failure::Reset);
+}
+
+#[test]
+fn a_request_that_the_service_refuses_unprocessed_is_dropped() {
+    let (headers, reset, settings, refused_stream) = (1, 3, 4, 7_u32);
+    let mut agent = TestAgent::start();
+    let cluster = "- name: service\n    http2_protocol_options: {}";
+    let config = EXAMPLE_CONFIG.replace("- name: service", cluster);
+    let envoy = Envoy::start_with(&agent.socket, &config, &[]);
+    let mut reader = agent.accept(&build_config());
+    let mut user = Wire::connect(envoy.users);
+    user.send(REQUEST);
+    let mut service = envoy.service.accept();
+    service.read_until("SM\r\n\r\n");
+    send_http2_frame(&mut service, settings, 0, 0, b"");
+    let mut prefix = [0; 9];
+    while prefix[3] != headers {
+        service.0.read_exact(&mut prefix).unwrap();
+        let length = u16::from_be_bytes([prefix[1], prefix[2]]);
+        service.0.read_exact(&mut vec![0; length.into()]).unwrap();
+    }
+    send_http2_frame(&mut service, reset, 0, 1, &refused_stream.to_be_bytes());
+    assert_contains(&user.read_head(), "HTTP/1.1 503");
+    envoy.wait_for_counter("inbound.dropped.aborted", 1);
+    assert!(reader.read_next().is_none());
 }
 
 #[test]
