@@ -70,10 +70,12 @@ pub unsafe fn publish_process_id(word: &'static AtomicU32) {
 /// A lock wait is busy for this long, in which `deadlock_timeout` expires.
 const DEADLOCK_CHECK_MILLISECONDS: c_int = 20;
 
-/// Returns whether the backend waits for a transaction ID or an advisory lock, which are its branch's own.
+/// Returns whether the backend waits for a transaction ID, an upsert's token or an advisory lock, which
+/// are its branch's own.
 unsafe fn is_lock_wait() -> bool {
     let event = *pg::my_wait_event_info;
     event == pg::PG_WAIT_LOCK | pg::LOCKTAG_TRANSACTION
+        || event == pg::PG_WAIT_LOCK | pg::LOCKTAG_SPECULATIVE_TOKEN
         || event == pg::PG_WAIT_LOCK | pg::LOCKTAG_ADVISORY
 }
 

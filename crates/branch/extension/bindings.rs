@@ -54,6 +54,7 @@ pub const LANGOID: SysCacheIdentifier = 34;
 pub const LANGOID: SysCacheIdentifier = 36;
 pub const LOCKACQUIRE_NOT_AVAIL: LockAcquireResult = 0;
 pub const LOCKTAG_ADVISORY: LockTagType = 10;
+pub const LOCKTAG_SPECULATIVE_TOKEN: LockTagType = 7;
 pub const LOCKTAG_TRANSACTION: LockTagType = 5;
 pub const LockTupleExclusive: LockTupleMode = 3;
 pub const LockTupleKeyShare: LockTupleMode = 0;
@@ -454,6 +455,7 @@ pub type NodeTag = c_uint;
 pub type ObjectAccessType = c_uint;
 pub type OffsetNumber = uint16;
 pub type Oid = c_uint;
+pub type OnCommitAction = c_uint;
 pub type OverridingKind = c_uint;
 pub type PGFunction = Option<unsafe extern "C" fn(fcinfo: FunctionCallInfo) -> Datum>;
 pub type ParallelTableScanDesc = *mut ParallelTableScanDescData;
@@ -611,6 +613,43 @@ pub struct CopyStmt {
     pub filename: *mut c_char,
     pub options: *mut List,
     pub whereClause: *mut Node,
+}
+#[cfg(any(postgres = "18"))]
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct CreateStmt {
+    pub type_: NodeTag,
+    pub relation: *mut RangeVar,
+    pub tableElts: *mut List,
+    pub inhRelations: *mut List,
+    pub partbound: *mut PartitionBoundSpec,
+    pub partspec: *mut PartitionSpec,
+    pub ofTypename: *mut TypeName,
+    pub constraints: *mut List,
+    pub nnconstraints: *mut List,
+    pub options: *mut List,
+    pub oncommit: OnCommitAction,
+    pub tablespacename: *mut c_char,
+    pub accessMethod: *mut c_char,
+    pub if_not_exists: bool,
+}
+#[cfg(any(postgres = "14", postgres = "15", postgres = "16", postgres = "17"))]
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct CreateStmt {
+    pub type_: NodeTag,
+    pub relation: *mut RangeVar,
+    pub tableElts: *mut List,
+    pub inhRelations: *mut List,
+    pub partbound: *mut PartitionBoundSpec,
+    pub partspec: *mut PartitionSpec,
+    pub ofTypename: *mut TypeName,
+    pub constraints: *mut List,
+    pub options: *mut List,
+    pub oncommit: OnCommitAction,
+    pub tablespacename: *mut c_char,
+    pub accessMethod: *mut c_char,
+    pub if_not_exists: bool,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -1237,9 +1276,13 @@ pub struct ParamListInfoData([u8; 0]);
 #[repr(C)]
 pub struct ParseState([u8; 0]);
 #[repr(C)]
+pub struct PartitionBoundSpec([u8; 0]);
+#[repr(C)]
 pub struct PartitionDescData([u8; 0]);
 #[repr(C)]
 pub struct PartitionKeyData([u8; 0]);
+#[repr(C)]
+pub struct PartitionSpec([u8; 0]);
 #[repr(C)]
 pub struct PgStat_TableStatus([u8; 0]);
 #[cfg(any(postgres = "18"))]
@@ -3720,6 +3763,8 @@ pub struct TupleTableSlotOps([u8; 0]);
 #[repr(C)]
 pub struct Tuplestorestate([u8; 0]);
 #[repr(C)]
+pub struct TypeName([u8; 0]);
+#[repr(C)]
 pub struct VacuumParams([u8; 0]);
 #[repr(C)]
 pub struct ValidateIndexState([u8; 0]);
@@ -3829,6 +3874,7 @@ unsafe extern "C" {
         already_locked: bool,
     );
     pub static mut ProcessUtility_hook: ProcessUtility_hook_type;
+    pub fn RangeVarGetCreationNamespace(newRelation: *const RangeVar) -> Oid;
     pub fn RangeVarGetRelidExtended(
         relation: *const RangeVar,
         lockmode: LOCKMODE,

@@ -14,6 +14,9 @@ pub enum Kind {
     Insert,
     /// Created the private tuple as the result of the `Update` entry at `link`.
     NewVersion,
+    /// Created the private tuple for an upsert, whose token is `link`. It becomes an `Insert` or a
+    /// `CancelledInsert` before its statement ends, unless that fails.
+    SpeculativeInsert,
     /// Created the private tuple for an upsert, which then found a conflict.
     CancelledInsert,
     /// Replaced the tuple with that of the `NewVersion` entry at `link`.
@@ -34,7 +37,7 @@ pub enum Kind {
 
 impl Kind {
     pub fn adds_row(self) -> bool {
-        matches!(self, Self::Insert | Self::NewVersion)
+        matches!(self, Self::Insert | Self::SpeculativeInsert | Self::NewVersion)
     }
 
     pub fn removes_row(self) -> bool {

@@ -86,9 +86,12 @@ unsafe fn is_visible_in_log(
     is_shared: bool,
     snapshot: pg::Snapshot,
 ) -> bool {
-    for (_, entry) in log.find_entries(tuple_id) {
+    for (index, entry) in log.find_entries(tuple_id) {
         if entry.kind.adds_row() {
-            return is_entry_visible(&entry, snapshot);
+            // The upsert may have cancelled the tuple and committed since the entry was read.
+            return is_entry_visible(&entry, snapshot)
+                && (entry.kind != Kind::SpeculativeInsert
+                    || log.get_entry(index).is_some_and(|entry| entry.kind.adds_row()));
         }
         if entry.kind.removes_row() && is_entry_visible(&entry, snapshot) {
             return false;
@@ -114,6 +117,10 @@ pub unsafe fn is_entry_visible(entry: &Entry, snapshot: pg::Snapshot) -> bool {
         return false;
     }
     // A unique or exclusion check waits for the transaction in the snapshot's `xmin` or `xmax`.
+    // With a token, it waits only until the upsert has confirmed or cancelled its tuple.
+    if entry.kind == Kind::SpeculativeInsert {
+        (*snapshot).speculativeToken = entry.link;
+    }
     if entry.kind.adds_row() {
         (*snapshot).xmin = entry.xid;
     } else {

@@ -36,11 +36,9 @@ pub unsafe fn run_statement(statement: *mut pg::Node, execute: impl FnOnce()) {
         | pg::T_CallStmt
         | pg::T_ExplainStmt
         | pg::T_UnlistenStmt => {}
+        pg::T_CreateStmt => check_table_creation(&*statement.cast()),
         // With `IF NOT EXISTS` these may do nothing. The object access hook refuses a creation.
-        pg::T_CreateStmt
-        | pg::T_CreateSchemaStmt
-        | pg::T_CreateSeqStmt
-        | pg::T_CreateExtensionStmt => {}
+        pg::T_CreateSchemaStmt | pg::T_CreateSeqStmt | pg::T_CreateExtensionStmt => {}
         // PostgreSQL would lock the table against every branch's writes before it skips the index.
         pg::T_IndexStmt if is_index_skipped(&*statement.cast()) => return,
         pg::T_DiscardStmt => {
@@ -66,6 +64,22 @@ pub unsafe fn run_statement(statement: *mut pg::Node, execute: impl FnOnce()) {
         }
     }
     execute();
+}
+
+/// PostgreSQL locks a new table's parent against every branch before the object access hook runs.
+unsafe fn check_table_creation(statement: &pg::CreateStmt) {
+    const RVR_MISSING_OK: u32 = 1;
+    let is_skipped = || {
+        let (name, lock_mode) = (statement.relation, pg::NoLock as c_int);
+        let table_id =
+            pg::RangeVarGetRelidExtended(name, lock_mode, RVR_MISSING_OK, None, null_mut());
+        statement.if_not_exists
+            && pg::get_rel_namespace(table_id) == pg::RangeVarGetCreationNamespace(name)
+    };
+    if !statement.inhRelations.is_null() && !is_skipped() {
+        let detail = format_args!("CREATE TABLE with a parent table");
+        require_fallback(FallbackReason::UnsupportedStatement, detail);
+    }
 }
 
 unsafe fn is_index_skipped(statement: &pg::IndexStmt) -> bool {

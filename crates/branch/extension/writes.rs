@@ -56,10 +56,14 @@ pub unsafe extern "C" fn insert_speculative_tuple(
     state: pg::BulkInsertState,
     token: u32,
 ) {
-    if connection::get_branch().is_some() {
-        return insert_tuple(relation, slot, command_id, options, state);
-    }
-    call_heap!(tuple_insert_speculative(relation, slot, command_id, options, state, token));
+    let Some(execution) = get_execution() else {
+        return call_heap!(tuple_insert_speculative(
+            relation, slot, command_id, options, state, token
+        ));
+    };
+    let tuple_id = insert_private_tuple(relation, slot, command_id, 0);
+    let entry = Entry { link: token, ..Entry::new(Kind::SpeculativeInsert, tuple_id, command_id) };
+    execution.append_entry(&entry, None);
 }
 
 pub unsafe extern "C" fn complete_speculative_tuple(
@@ -72,8 +76,10 @@ pub unsafe extern "C" fn complete_speculative_tuple(
         return call_heap!(tuple_complete_speculative(relation, slot, token, has_succeeded));
     };
     let tuple_id = TupleId::new(relation, (*slot).tts_tid);
-    if !has_succeeded && let Some((index, _)) = execution.log.find_entries(tuple_id).next() {
-        execution.with_lock(|| execution.log.set_kind(index, Kind::CancelledInsert));
+    let kind = if has_succeeded { Kind::Insert } else { Kind::CancelledInsert };
+    let mut entries = execution.log.find_entries(tuple_id);
+    if let Some((index, _)) = entries.find(|(_, entry)| entry.kind == Kind::SpeculativeInsert) {
+        execution.with_lock(|| execution.log.set_kind(index, kind));
     }
 }
 

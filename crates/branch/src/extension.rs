@@ -25,6 +25,8 @@ const MAX_BRANCH_COUNT: usize = 16_000;
 
 /// Settings that a server with branches needs.
 pub const SERVER_SETTINGS: &[(&str, &str)] = &[
+    // A service's restart must end its statements, or an endless one keeps its branch busy.
+    ("client_connection_check_interval", "1s"),
     // A backend that waits for a lock counts as idle after 20 ms, so a deadlock must end sooner.
     ("deadlock_timeout", "10ms"),
     // Recovery would lose the horizon, and restore discarded tuples.

@@ -77,6 +77,80 @@ async fn concurrent_upserts_lose_no_update() {
 }
 
 #[tokio::test]
+async fn a_unique_check_waits_for_a_speculative_tuple_only_until_it_is_cancelled() {
+    // The upsert stops at lock 1 before it inserts its key, and at lock 2 afterwards.
+    let schema =
+        "CREATE FUNCTION wait_for(key int, amount int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+        'BEGIN IF amount = 100 THEN PERFORM pg_advisory_xact_lock(key); END IF; RETURN amount; END';
+        CREATE TABLE items (id int, amount int);
+        CREATE INDEX ON items (wait_for(1, amount));
+        CREATE UNIQUE INDEX ON items (id);
+        CREATE INDEX ON items (wait_for(2, amount))";
+    with_each_release(schema, async |server| {
+        let (_branch, service) = server.open_branch(0).await;
+        let [upserter, updater] =
+            [server.connect_service(0).await, server.connect_service(0).await];
+        execute(&service, "SELECT pg_advisory_lock(1), pg_advisory_lock(2)").await;
+        let upsert = "INSERT INTO items VALUES (1, 100) ON CONFLICT (id)
+            DO UPDATE SET amount = items.amount + 100 RETURNING amount";
+        let (upserted_amount, updated_amount) = join!(try_execute(&upserter, upsert), async {
+            wait_for_lock(server, "NOT granted").await;
+            execute(&service, "INSERT INTO items VALUES (1, 1)").await;
+            execute(&service, "SELECT pg_advisory_unlock(1)").await;
+            wait_for_lock(server, "NOT granted AND objid = 2").await;
+            let update = "UPDATE items SET amount = amount + 10 RETURNING amount";
+            let (amount, _) = join!(try_execute(&updater, update), async {
+                wait_for_lock(server, "NOT granted AND locktype <> 'advisory'").await;
+                wait_for("idle backends", async || !server.extension.has_busy_backend(0)).await;
+                execute(&service, "SELECT pg_advisory_unlock(2)").await
+            });
+            amount
+        });
+        assert_eq!([updated_amount, upserted_amount], ["11", "111"]);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_endless_statement_ends_with_its_connection() {
+    with_each_release(ITEMS, async |server| {
+        let _branch = server.open_branch(0).await;
+        let stream = server.attach_stream(0, false).await;
+        let (client, connection) = server.config.connect_raw(stream, NoTls).await.unwrap();
+        let endless_loop = "DO $$ BEGIN PERFORM pg_advisory_lock(1); LOOP END LOOP; END $$";
+        tokio::select! {
+            _ = connection => panic!("the server has closed the connection"),
+            result = try_execute(&client, endless_loop) => panic!("the loop ended with {result}"),
+            () = wait_for_lock(server, "locktype = 'advisory'") => {}
+        }
+        wait_for("idle backends", async || !server.extension.has_busy_backend(0)).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_new_partition_is_refused_without_waiting_for_another_branch() {
+    let schema = "CREATE TABLE events (day int) PARTITION BY LIST (day);
+        CREATE TABLE events_1 PARTITION OF events FOR VALUES IN (1)";
+    with_each_release(schema, async |server| {
+        let (branch, service) = server.open_branch(0).await;
+        let (_other_branch, other_service) = server.open_branch(1).await;
+        execute(&other_service, "BEGIN; TABLE events").await;
+        execute(&service, "SET lock_timeout = '10s'").await;
+        let create_partition = async |prefix: &str| {
+            let statement = format!("CREATE TABLE {prefix} PARTITION OF events FOR VALUES IN (2)");
+            try_execute(&service, &statement).await
+        };
+        assert_eq!(create_partition("IF NOT EXISTS events_1").await, "");
+        assert_eq!(get_fallback_reason(&branch), None);
+        for prefix in ["IF NOT EXISTS events_2", "events_2", "events_1"] {
+            assert_eq!(create_partition(prefix).await, "ERROR 0A000", "{prefix}");
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn serializable_transactions_conflict_only_within_a_branch() {
     with_each_release(ITEMS, async |server| {
         let (branch, service) = server.open_branch(0).await;
