@@ -28,6 +28,8 @@ use crate::run_log::retry_call;
 const FORMAT_VERSION: u8 = 1;
 /// More late transactions of one request take effect together.
 const MAX_LATE_PART_COUNT: usize = 16;
+/// The log refuses a commit above 48 MiB, and a commit also has up to 4 MiB of other requests.
+const MAX_ATTACHMENT_BYTES: usize = 32 << 20;
 const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// When a difference took effect, in terms that do not depend on a generation.
@@ -219,9 +221,22 @@ impl Attachment {
     }
 
     /// The candidate may have written a secret of its environment to a row, so the result is encrypted.
-    pub fn encode(&self, context: &RunContext) -> Vec<u8> {
-        let bytes = postcard::to_stdvec(&(FORMAT_VERSION, self)).expect("a Vec takes every write");
-        context.host.key.encrypt_bytes(bytes)
+    pub fn encode(self, context: &RunContext) -> Vec<u8> {
+        context.host.key.encrypt_bytes(self.serialize_within(MAX_ATTACHMENT_BYTES))
+    }
+
+    /// Beyond `max_bytes`, it is incomplete. It then has only the shared differences, if those fit.
+    fn serialize_within(mut self, max_bytes: usize) -> Vec<u8> {
+        loop {
+            let bytes =
+                postcard::to_stdvec(&(FORMAT_VERSION, &self)).expect("a Vec takes every write");
+            if bytes.len() <= max_bytes || self.differences.is_empty() {
+                return bytes;
+            }
+            let has_private_differences = self.differences.iter().any(|it| !it.is_shared);
+            self.differences.retain(|it| it.is_shared && has_private_differences);
+            self.is_incomplete = true;
+        }
     }
 
     /// Returns an incomplete attachment if `bytes` have another format.
