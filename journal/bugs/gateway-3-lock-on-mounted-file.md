@@ -5,7 +5,7 @@
   production got 500 until the run ended.
 - **Cause:** A single file was a read-only bind mount, so the sandbox had the host's inode. A shared lock needs no write
   access.
-- **Fix:** No regular file of the host is bound any more. A declared file is taken from an overlay of its directory, of
+- **Fix:** No readable file of the host is bound any more. A declared file is taken from an overlay of its directory, of
   which the sandbox sees only that file. The files of `/etc`, and a file that is itself a mount point or whose directory
   cannot be mounted, are copied. Of the other host inodes, the data directories belong to shadowtee, and the six device
   files cannot be created in a user namespace; the threat model lists those.

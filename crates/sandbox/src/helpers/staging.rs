@@ -4,7 +4,7 @@ use std::ffi::CString;
 use std::fs;
 use std::io::{self, Write};
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{CWD, FileType, Mode, fstat, mknodat};
@@ -89,8 +89,8 @@ pub(super) fn stage_filesystem(
     Ok(bindings)
 }
 
-/// No host inode is bound into the sandbox. A read-only bind mount would still let a process lock a
-/// file against production, and connect to the unix sockets and FIFOs in a directory.
+/// A read-only bind mount would not do: it still lets a process lock a file against production, and
+/// connect to the unix sockets and FIFOs in a directory.
 fn stage_mount(mount: &Mount, trees: &MountTrees, path: PathBuf) -> Result<Binding> {
     let action = format_args!("stage {}", mount.source.display());
     let is_directory =
@@ -112,23 +112,19 @@ fn stage_file_in_overlay(mount: &Mount, trees: &MountTrees, path: &Path) -> Opti
     Some(merged.join(mount.source.file_name()?)).filter(|path| fs::File::open(path).is_ok())
 }
 
-/// Returns the path of a copy of the file that `tree` has.
+/// Returns the path of a copy of the file that `tree` has. An unreadable file cannot be locked, and
+/// may be executable, so it is attached instead.
 fn copy_file(tree: &OwnedFd, path: &Path) -> io::Result<PathBuf> {
     let copy_path = Path::new(COPY_DIRECTORY).join(path.file_name().unwrap_or_default());
     let original_path = path.with_extension("original");
     write_file(&original_path, b"").and_then(|()| attach_tree(tree, &original_path))?;
-    let (mut copy, metadata) = (fs::File::create_new(&copy_path)?, original_path.metadata()?);
-    match fs::File::open(original_path) {
-        Ok(mut original) => {
-            io::copy(&mut original, &mut copy)?;
-            copy.set_permissions(metadata.permissions())?;
-        }
-        // It stays unreadable, which fails only a process that needs it.
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-            copy.set_permissions(fs::Permissions::from_mode(0))?;
-        }
-        Err(error) => return Err(error),
-    }
+    let mut original = match fs::File::open(&original_path) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(original_path),
+        result => result?,
+    };
+    let (mut copy, metadata) = (fs::File::create_new(&copy_path)?, original.metadata()?);
+    io::copy(&mut original, &mut copy)?;
+    copy.set_permissions(metadata.permissions())?;
     copy.set_modified(metadata.modified()?)?;
     Ok(copy_path)
 }
