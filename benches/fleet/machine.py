@@ -66,21 +66,23 @@ class Machine(Host):
     def read_usage(self) -> dict[str, Any]:
         """Returns cumulative CPU seconds and network bytes, and each process's peak memory."""
         peak_mib = {}
-        for name, process in list(self.processes.items()):
-            for pid in list_process_tree(process.pid):
+        # The nodes come last, so that their names replace `harness`.
+        roots = {"harness": os.getpid()} | {
+            name: it.pid for name, it in list(self.processes.items())
+        }
+        for name, root_pid in roots.items():
+            for pid in list_process_tree(root_pid):
                 with suppress(FileNotFoundError, ProcessLookupError):
-                    program, tick_count, _ = read_cpu_ticks(pid)
-                    kind = name if pid == process.pid else f"{name}/{program}"
+                    program, tick_count = read_cpu_ticks(pid)
+                    kind = name if pid == root_pid else f"{name}/{program}"
                     self.tick_counts[pid] = kind, tick_count
             with suppress(FileNotFoundError, IndexError):
-                status = Path(f"/proc/{process.pid}/status").read_text()
+                status = Path(f"/proc/{root_pid}/status").read_text()
                 peak_mib[name] = int(status.split("VmHWM:")[1].split()[0]) // 1024
         cpu_seconds: Counter[str] = Counter()
         for kind, tick_count in self.tick_counts.values():
             cpu_seconds[kind] += tick_count
-        for pid in list_process_tree(os.getpid()):
-            with suppress(FileNotFoundError, ProcessLookupError):
-                cpu_seconds["hosts' programs"] += sum(read_cpu_ticks(pid)[1:])
+        cpu_seconds["hosts' programs"] = cpu_seconds.total()
         user, nice, system, idle, io_wait, irq, softirq, steal = map(
             int, Path("/proc/stat").read_text().split()[1:9]
         )
@@ -106,11 +108,10 @@ def list_process_tree(pid: int) -> Iterator[int]:
                     yield from list_process_tree(int(child))
 
 
-def read_cpu_ticks(pid: int) -> tuple[str, int, int]:
-    """Returns the process's program, its CPU time, and that of the children that it has reaped."""
+def read_cpu_ticks(pid: int) -> tuple[str, int]:
+    """Returns the name of the process's program, and its user and system time."""
     head, _, tail = Path(f"/proc/{pid}/stat").read_text().rpartition(")")
-    user, system, children_user, children_system = map(int, tail.split()[11:15])
-    return head.partition("(")[2], user + system, children_user + children_system
+    return head.partition("(")[2], sum(map(int, tail.split()[11:13]))
 
 
 def retry_until(deadline: float, action: Callable[[], Any], description: str) -> Any:

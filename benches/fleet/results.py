@@ -71,7 +71,7 @@ class Results:
         self, phase: str, rate: float, roles: dict[str, list[str]] | None = None
     ) -> dict[str, Any]:
         """Returns cores and sent MB/s per 100,000 requests/s, from 40% to 90% of `phase`."""
-        start_time, seconds = self.phases[phase].start_time, self.phases[phase].seconds
+        times = [self.phases[phase].start_time + self.phases[phase].seconds * x for x in [0.4, 0.9]]
         roles = roles or {
             "gateway": self.topology.gateways,
             "log": self.topology.logs,
@@ -82,9 +82,7 @@ class Results:
         sent_mb: dict[str, float] = defaultdict(float)
         for role, names in roles.items():
             for name in filter(self.hosts.__contains__, names):
-                before, after = (
-                    self.find_usage(name, start_time + seconds * x) for x in [0.4, 0.9]
-                )
+                before, after = (self.find_usage(name, time) for time in times)
                 scale = 100_000 / rate / (after["time"] - before["time"])
                 sent_mb[role] += (after["sent_bytes"] - before["sent_bytes"]) * scale / 1e6
                 for process, seconds in after["cpu_seconds"].items():

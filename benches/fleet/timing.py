@@ -34,7 +34,7 @@ def split_time(results: Results, hosts: list[str], start: float, end: float) -> 
     """Divides the cores' time, in percent.
 
     `sending` is the busy time outside the scenario's programs: the kernel's threads and interrupts,
-    and a tunnel if the network has one.
+    and a tunnel if the network has one. It also has a process's time after its last sample.
     """
     usage = subtract_usage(results, hosts, start, end)
     computing_seconds = min(usage["hosts' programs"], usage["hosts"])
