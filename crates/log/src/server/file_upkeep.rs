@@ -19,7 +19,7 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// A round copies this many blocks of a file at most, so that a large one delays no other.
 const ROUND_BLOCK_COUNT: usize = 64;
 const CONCURRENT_BLOCK_COUNT: usize = 4;
-/// The object store is searched for deleted files this often, and after each deletion.
+/// The object store is searched for deleted and unknown files this often, and after each deletion.
 const BUCKET_LISTING_INTERVAL: Duration = Duration::from_mins(1);
 
 /// Another node that has answered in this round.
@@ -48,7 +48,7 @@ impl FileReplica {
             node.missing_block_count.store(missing_count, Ordering::Relaxed);
             result = result.and(match is_member {
                 true => self.copy_missing_blocks(&peers).await,
-                false => self.remove_moved_blocks(&peers).await.map(|()| true),
+                false => self.remove_moved_blocks().await.map(|()| true),
             });
             if is_member && result == Ok(true) {
                 has_caught_up = true;
@@ -169,7 +169,7 @@ impl FileReplica {
     }
 
     /// On a former member, deletes the blocks that every voter has.
-    async fn remove_moved_blocks(&self, peers: &[Peer]) -> Result<(), FileError> {
+    async fn remove_moved_blocks(&self) -> Result<(), FileError> {
         if self.store.find_next_block(&BlockId::default()).is_none() {
             return Ok(());
         }
@@ -177,6 +177,8 @@ impl FileReplica {
         let Ok(voters) = log.call(self.shard.id, protocol::LIST_VOTERS, ()).await else {
             return Ok(());
         };
+        // This node's configuration and last membership may lack a voter.
+        let peers = self.poll_peers(voters.clone(), true).await;
         for name in self.store.list_files().into_keys() {
             let stored_end = self.store.get_stored_end(&name);
             // `peers` lacks this node, so it deletes nothing if it is a voter after all.
@@ -229,13 +231,15 @@ impl FileReplica {
         last_listing: &mut (Instant, usize),
     ) -> Result<(), FileError> {
         let (is_leader, storage) = (self.shard.check_leader().is_ok(), &self.shard.storage);
-        let (deleted_files, files): (BTreeMap<_, _>, _) =
+        let (deleted_files, files): (BTreeMap<_, _>, BTreeMap<_, _>) =
             self.store.list_files().into_iter().partition(|(_, info)| info.state.is_deleted());
         let is_listing_due = deleted_files.len() != last_listing.1
             || last_listing.0.elapsed() > BUCKET_LISTING_INTERVAL;
-        if is_leader && is_listing_due && !deleted_files.is_empty() {
+        if is_leader && is_listing_due {
             for name in bucket.list_file_names().await? {
-                if deleted_files.contains_key(&name) {
+                if deleted_files.contains_key(&name)
+                    || !files.contains_key(&name) && self.is_unknown_file(&name).await
+                {
                     bucket.delete_file(&name).await?;
                 }
             }
@@ -249,6 +253,15 @@ impl FileReplica {
             result = result.and(self.remove_tiered_blocks(bucket, name, info.state).await);
         }
         result
+    }
+
+    /// Whether every member answers and none has the file `name`, as after a restore from an earlier backup.
+    async fn is_unknown_file(&self, name: &str) -> bool {
+        let members = self.shard.objects.list_members();
+        let peers = self.poll_peers(members.clone(), true).await;
+        peers.len() + 1 == members.len()
+            && peers.iter().all(|peer| !peer.files.contains_key(name))
+            && !self.store.list_files().contains_key(name)
     }
 
     async fn upload_blocks(
