@@ -37,6 +37,8 @@ pub(crate) struct TableSample {
     pub table: Table,
     /// The index of its database in `sources`, and its name there.
     pub origin: (usize, QualifiedName),
+    /// [`Table::format_local_rows`], with the names that its database has.
+    pub local_rows: String,
     /// The values of each column, in the order of `table.columns`.
     pub values: Vec<Vec<Option<String>>>,
     /// The range of all values of its primary key, if that is one integer.
@@ -80,8 +82,16 @@ impl DatabaseSample {
             // The range is optional, so a timeout does not fail the sample.
             let key_range = read_key_range(&mut client, &table).await.unwrap_or_default();
             let origin = (self.sources.len(), table.name.clone());
+            let local_rows = table.format_local_rows();
             config.name.iter().for_each(|name| qualify_names(name, &mut table));
-            self.tables.push(TableSample { table, origin, values, key_range, prefix_length });
+            self.tables.push(TableSample {
+                table,
+                origin,
+                local_rows,
+                values,
+                key_range,
+                prefix_length,
+            });
         }
         self.sources.push(source);
         Ok(())
@@ -115,10 +125,10 @@ fn format_sample_query(table: &Table, row_count: usize) -> String {
     let sizes =
         names.iter().map(|name| format!(" + COALESCE(pg_catalog.pg_column_size({name}), 0)"));
     format!(
-        "SELECT {} FROM (SELECT * FROM {} LIMIT {row_count}) AS sampled_row \
+        "SELECT {} FROM (SELECT * FROM {} AS stored LIMIT {row_count}) AS sampled_row \
          WHERE 0::pg_catalog.int8{} <= {MAX_ROW_BYTES}",
         values.join(", "),
-        table.name.quote(),
+        table.format_local_rows(),
         String::from_iter(sizes),
     )
 }
@@ -170,9 +180,9 @@ async fn read_key_range(
     };
     let Some(column) = table.columns.iter().find(is_integer_key) else { return Ok(None) };
     let query = format!(
-        "SELECT pg_catalog.min({0})::pg_catalog.int8, pg_catalog.max({0})::pg_catalog.int8 FROM {1}",
+        "SELECT pg_catalog.min({0})::pg_catalog.int8, pg_catalog.max({0})::pg_catalog.int8 FROM {1} AS stored",
         quote_identifier(&column.name),
-        table.name.quote(),
+        table.format_local_rows(),
     );
     let transaction = client.transaction().await?;
     // A table that inherits from `table` can lack the index.

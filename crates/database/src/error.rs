@@ -46,6 +46,9 @@ pub enum DatabaseError {
     /// A replication connection failed.
     #[error("logical decoding failed: {0}")]
     Replication(String),
+    /// The server cannot decode a change, for a reason that is not transient.
+    #[error("logical decoding failed: {0}")]
+    Decoding(String),
     /// A snapshot is incomplete, corrupt or of another format version.
     #[error("the snapshot in {directory} is unusable: {reason}")]
     InvalidSnapshot {
@@ -108,6 +111,19 @@ pub fn describe_sql_error(error: &tokio_postgres::Error) -> String {
         (None, Some(source)) => format!("{error}: {source}"),
         (None, None) => error.to_string(),
     }
+}
+
+/// Whether the SQLSTATE `code` reports a failure of the connection, the server or its host, and so says
+/// nothing about the statement.
+pub(crate) fn is_transient_state(code: &str) -> bool {
+    ["08", "40", "53", "55", "57", "58", "XX001", "XX002"].iter().any(|it| code.starts_with(it))
+}
+
+/// Whether the statement that has failed with `error` could succeed on an intact server with the same content.
+pub fn is_server_failure(error: &tokio_postgres::Error) -> bool {
+    error.is_closed()
+        || error.source().is_some_and(|source| source.is::<std::io::Error>())
+        || error.code().is_some_and(|state| is_transient_state(state.code()))
 }
 
 /// Adds the attempted action to a PostgreSQL error.

@@ -26,12 +26,13 @@ mod spool;
 mod standby;
 mod store;
 mod undo;
+mod vacuum;
 mod writer;
 
 pub use crate::changes::{
     CatalogTable, ChangeBatch, ChangeStream, DatabaseEvent, Transaction, mark_transaction_ids,
 };
-pub use crate::error::{DatabaseError, SqlContext, describe_sql_error};
+pub use crate::error::{DatabaseError, SqlContext, describe_sql_error, is_server_failure};
 pub use crate::false_values::{set_column_to_true, visit_false_values};
 pub use crate::library::ServerLibrary;
 pub use crate::logical::LogicalDatabase;
@@ -51,6 +52,7 @@ pub use crate::store::{
     SnapshotDescription, SnapshotExtract, SnapshotStore, SnapshotUploader,
 };
 pub use crate::undo::{DatabaseCommits, UndoableDatabase};
+pub use crate::vacuum::{FOREIGN_ANCESTORS_QUERY, vacuum_database};
 pub use crate::writer::{
     Assignment, PatchOperation, PatchWriter, Precedence, RowWriter, SourceWriter, StatementError,
     StoredRows, TriggerName, list_triggers,

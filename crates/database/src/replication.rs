@@ -9,7 +9,7 @@ use postgres_protocol::message::frontend;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::TEXT_FORMAT_OPTIONS;
-use crate::error::{DatabaseError, Result};
+use crate::error::{DatabaseError, Result, is_transient_state};
 
 /// The name under which a server lists the connection among its standbys.
 pub const APPLICATION_NAME: &str = "shadowtee";
@@ -232,7 +232,14 @@ impl ReplicationConnection {
     /// Returns the next event of the stream. Cancel safe.
     pub async fn read_event(&mut self) -> Result<ReplicationEvent> {
         loop {
-            let (tag, mut body) = self.read_message().await?;
+            let (tag, mut body) = self.read_raw_message().await?;
+            if tag == b'E' {
+                let message = find_error_field(&body, b'M');
+                return Err(match is_transient_state(&find_error_field(&body, b'C')) {
+                    true => to_error(message),
+                    false => DatabaseError::Decoding(message),
+                });
+            }
             match (tag, body.try_get_u8()) {
                 (b'd', Ok(b'w')) if body.len() >= DATA_HEADER_BYTES => {
                     let content = body.split_off(DATA_HEADER_BYTES);
@@ -268,15 +275,23 @@ impl ReplicationConnection {
         self.socket.flush().await.map_err(to_error)
     }
 
-    /// Sends what is queued, and returns the next message's tag and body. Cancel safe.
+    /// Like [`read_raw_message`](Self::read_raw_message), but fails at the server's error message.
     async fn read_message(&mut self) -> Result<(u8, Bytes)> {
+        match self.read_raw_message().await? {
+            (b'E', body) => Err(to_error(find_error_field(&body, b'M'))),
+            message => Ok(message),
+        }
+    }
+
+    /// Sends what is queued, and returns the next message's tag and body. Cancel safe.
+    async fn read_raw_message(&mut self) -> Result<(u8, Bytes)> {
         self.flush().await?;
         loop {
             if let Some(&[tag, a, b, c, d]) = self.input.first_chunk::<HEADER_BYTES>() {
                 let length = (1 + u32::from_be_bytes([a, b, c, d]) as usize).max(HEADER_BYTES);
                 if self.input.len() >= length {
                     let body = self.input.split_to(length).freeze().split_off(HEADER_BYTES);
-                    return if tag == b'E' { Err(parse_error(&body)) } else { Ok((tag, body)) };
+                    return Ok((tag, body));
                 }
             }
             self.input.reserve(READ_BUFFER_BYTES);
@@ -297,9 +312,9 @@ fn split_text_columns(mut row: Bytes) -> Vec<String> {
     columns.collect()
 }
 
-fn parse_error(body: &[u8]) -> DatabaseError {
-    let message = body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(b"M"));
-    to_error(String::from_utf8_lossy(message.unwrap_or(b"unknown error")))
+fn find_error_field(body: &[u8], field_type: u8) -> String {
+    let value = body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(&[field_type]));
+    String::from_utf8_lossy(value.unwrap_or(b"unknown error")).into()
 }
 
 fn to_error(cause: impl fmt::Display) -> DatabaseError {

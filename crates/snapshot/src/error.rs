@@ -1,6 +1,6 @@
 //! The crate's error type.
 
-use shadowtee_database::DatabaseError;
+use shadowtee_database::{DatabaseError, StatementError, describe_sql_error, is_server_failure};
 use shadowtee_overlay::OverlayError;
 use shadowtee_sandbox::SandboxError;
 
@@ -28,9 +28,13 @@ pub enum SnapshotError {
         /// What failed.
         cause: String,
     },
-    /// The follower no longer has production's content, for this reason.
+    /// No follower can get production's content from the change log and the slot, for this reason. This is the
+    /// only error that ends a change log.
     #[error("the follower has diverged: {0}")]
     Diverged(String),
+    /// The follower's own server or disk has failed, so it must be rebuilt from its change log.
+    #[error("the follower's server has failed: {0}")]
+    FollowerFailed(String),
     /// The follower's stream cannot continue with the schema that the follower has.
     #[error("production's schema has changed: {0:?}")]
     SchemaChanged(SchemaConflict),
@@ -77,6 +81,28 @@ pub enum SchemaConflict {
 }
 
 pub(crate) type Result<T, E = SnapshotError> = std::result::Result<T, E>;
+
+impl SnapshotError {
+    /// Converts the error of a statement that repeats a change of production on the follower.
+    pub(crate) fn from_statement(error: StatementError) -> Self {
+        match &error {
+            StatementError::Sql(cause) if is_server_failure(cause) => {
+                Self::FollowerFailed(describe_sql_error(cause))
+            }
+            _ => Self::Diverged(error.to_string()),
+        }
+    }
+
+    /// Converts the error of a connection to the follower.
+    pub(crate) fn from_connection(error: impl std::fmt::Display) -> Self {
+        Self::FollowerFailed(error.to_string())
+    }
+
+    /// Whether the follower or replica that has returned it must be discarded.
+    pub(crate) fn is_follower_lost(&self) -> bool {
+        matches!(self, Self::Diverged(_) | Self::FollowerFailed(_))
+    }
+}
 
 impl From<OverlayError> for SnapshotError {
     fn from(error: OverlayError) -> Self {

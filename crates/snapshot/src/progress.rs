@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 
@@ -52,20 +53,30 @@ pub struct ProgressReport {
 
 /// Updated while a snapshot is built. Clones share the state.
 #[derive(Clone, Debug, Default)]
-pub struct Progress(Arc<Mutex<ProgressReport>>);
+pub struct Progress {
+    report: Arc<Mutex<ProgressReport>>,
+    has_read_rows: Arc<AtomicBool>,
+}
 
 impl Progress {
     /// Returns the current state.
     pub fn get_report(&self) -> ProgressReport {
-        *self.0.lock()
+        *self.report.lock()
+    }
+
+    /// Whether any attempt has read rows or keys from production.
+    pub fn has_read_rows(&self) -> bool {
+        self.has_read_rows.load(Ordering::Relaxed)
     }
 
     pub(crate) fn update(&self, change: impl FnOnce(&mut ProgressReport)) {
-        change(&mut self.0.lock());
+        let mut report = self.report.lock();
+        change(&mut report);
+        self.has_read_rows.fetch_or(report.row_count > 0, Ordering::Relaxed);
     }
 
     pub(crate) fn start_phase(&self, phase: Phase) {
         tracing::debug!("{phase}");
-        self.0.lock().phase = phase;
+        self.report.lock().phase = phase;
     }
 }

@@ -58,7 +58,7 @@ async fn select_stored_values(
     let query = format!(
         "SELECT input.value FROM pg_catalog.unnest($1::pg_catalog.text[]) AS input (value) WHERE EXISTS \
          (SELECT FROM {} AS stored WHERE stored.{} = input.value::pg_catalog.{parameter_type})",
-        sample.origin.1.quote(),
+        sample.local_rows,
         quote_identifier(&column.name),
     );
     let transaction = client.transaction().await?;

@@ -187,6 +187,8 @@ pub struct SnapshotStore {
     replicas: Option<Arc<ReplicaConnector>>,
     /// Present on the snapshot node.
     upload_progress: Option<tokio::sync::watch::Receiver<change_log::UploadProgress>>,
+    /// Present on the snapshot node. It gets the argument of [`Self::abandon_change_log`].
+    abandonment: Option<tokio::sync::watch::Sender<Option<String>>>,
     /// The snapshot node's fencing epoch.
     epoch: u64,
     /// The named database whose change log, follower and slot the methods refer to.
@@ -201,6 +203,7 @@ impl SnapshotStore {
             credentials_directory: config.cluster.credentials_directory.clone(),
             replicas: ReplicaConnector::from_config(config).map(Arc::new),
             upload_progress: None,
+            abandonment: None,
             epoch: 0,
             database: None,
         }
@@ -229,13 +232,20 @@ impl SnapshotStore {
 
     /// Deletes the followers of the named databases that are not among `names`.
     pub fn remove_other_followers(&self, names: &[&str]) -> Result<()> {
-        for path in list_directory(&self.directory)? {
+        for path in self.list_follower_directories()? {
             let suffix = get_name(&path).strip_prefix(FOLLOWER_DIRECTORY);
             if suffix.and_then(|it| it.strip_prefix('_')).is_some_and(|it| !names.contains(&it)) {
                 self.remove_entry(&path)?;
             }
         }
         Ok(())
+    }
+
+    /// Returns the directory of each follower.
+    pub fn list_follower_directories(&self) -> Result<Vec<PathBuf>> {
+        let mut paths = list_directory(&self.directory)?;
+        paths.retain(|path| get_name(path).starts_with(FOLLOWER_DIRECTORY));
+        Ok(paths)
     }
 
     /// The store's directory.
@@ -266,6 +276,21 @@ impl SnapshotStore {
             },
         };
         self.fetch_snapshot(generation, source).await
+    }
+
+    /// Like [`get_snapshot`](Self::get_snapshot), but also replaces a copy that differs from its checksums.
+    pub async fn get_verified_snapshot(&self, generation: &Generation) -> Result<Snapshot> {
+        let verify = async || {
+            let snapshot = self.get_snapshot(generation).await?;
+            let verify = move || {
+                snapshot.verify().inspect_err(|_| snapshot.mark_suspect()).map(|()| snapshot)
+            };
+            Result::<_>::Ok(run_blocking(verify).await)
+        };
+        match verify().await? {
+            Err(_) => verify().await?,
+            result => result,
+        }
     }
 
     /// Opens the snapshot in `directory`. With `is_replaceable`, it deletes a damaged one.

@@ -32,7 +32,8 @@ SELECT relkind = 'p' AS is_partitioned,
                     WHEN 'E' THEN (SELECT enumlabel::text FROM pg_enum WHERE enumtypid = atttypid
                                    ORDER BY enumsortorder LIMIT 1)
                 END))
-       END AS placeholder
+       END AS placeholder,
+       attnotnull AND NOT atthasdef AND attidentity = '' AS is_required
 FROM pg_class class
 JOIN pg_namespace namespace ON namespace.oid = relnamespace
 LEFT JOIN pg_attribute ON attrelid = class.oid AND attnum > 0 AND NOT attisdropped

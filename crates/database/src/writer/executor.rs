@@ -16,8 +16,8 @@ use super::plan::{Group, Write};
 use super::sql::{Output, ROW_COUNT_MARKER, Shape, format_statement, format_truncation};
 use super::target::Target;
 use super::triggers::BEGIN_WITH_TRIGGERS;
-use crate::SEARCH_PATH_STATEMENT;
 use crate::error::{Result, SqlContext};
+use crate::{ChangeLogDescription, SEARCH_PATH_STATEMENT};
 
 /// The caches are emptied at these sizes.
 const MAX_STATEMENT_COUNT: usize = 2000;
@@ -31,6 +31,8 @@ pub(super) struct Executor {
     pub(super) replaces_truncations: bool,
     /// Is removed from each schema that starts with it.
     pub(super) schema_prefix: String,
+    /// That of the database's generation.
+    pub(super) change_log: Option<Arc<ChangeLogDescription>>,
     pub(super) targets: Vec<Target>,
     target_indexes: HashMap<Arc<TableSchema>, usize>,
     /// By target, and by whether the statement takes arrays.
@@ -63,6 +65,7 @@ impl Executor {
             output,
             replaces_truncations: false,
             schema_prefix: String::new(),
+            change_log: None,
             targets,
             target_indexes,
             statements,
@@ -97,8 +100,15 @@ impl Executor {
                         table.schema.strip_prefix(&self.schema_prefix).unwrap_or(&table.schema);
                     let local_table =
                         Arc::new(TableSchema { schema: schema.into(), ..(**table).clone() });
-                    self.targets
-                        .push(Target::read(&self.client, &local_table, has_only_key).await?);
+                    let logged_names =
+                        self.change_log.as_ref().map(|it| it.get_columns(&local_table));
+                    let target = Target::read(
+                        &self.client,
+                        &local_table,
+                        has_only_key,
+                        logged_names.unwrap_or_default(),
+                    );
+                    self.targets.push(target.await?);
                     self.target_indexes.insert(table.clone(), self.targets.len() - 1);
                     self.targets.len() - 1
                 }

@@ -28,7 +28,7 @@ use self::triggers::{BEGIN_WITH_TRIGGERS, prepare_triggers};
 pub use self::triggers::{TriggerName, list_triggers};
 use crate::changes::LABEL_PREFIX;
 use crate::error::{Result, SqlContext};
-use crate::{ChangeLogDescription, LoggedTransaction, LogicalDatabase, describe_sql_error};
+use crate::{LoggedTransaction, LogicalDatabase, describe_sql_error};
 
 /// Exempts the superuser from each check that is `NOT VALID`. It locks their tables exclusively, once.
 pub(crate) const RELAX_CONSTRAINTS: &str = include_str!("constraints.sql");
@@ -88,7 +88,6 @@ impl StatementError {
 /// fails after 200 ms.
 pub struct RowWriter {
     executor: Executor,
-    change_log: Option<Arc<ChangeLogDescription>>,
     /// Whether any trigger fires for production's rows. Unknown until the first call.
     has_triggers: Option<bool>,
     /// A cancelled call may have left its transaction open.
@@ -112,14 +111,15 @@ impl RowWriter {
         let mut executor = Executor::create(client, Output::CheckedCount).await?;
         executor.replaces_truncations = keeps_past_states;
         executor.schema_prefix = crate::format_schema_prefix(database.name);
-        Ok(Self { executor, change_log, has_triggers: None, is_interrupted: false })
+        executor.change_log = change_log;
+        Ok(Self { executor, has_triggers: None, is_interrupted: false })
     }
 
     /// Creates a writer for a copy of the follower, in which no trigger fires and nothing is altered.
     /// `client` must be a superuser's.
     pub async fn create_for_standby(client: Client) -> Result<Self> {
         let executor = Executor::create(client, Output::CheckedCount).await?;
-        Ok(Self { executor, change_log: None, has_triggers: Some(false), is_interrupted: false })
+        Ok(Self { executor, has_triggers: Some(false), is_interrupted: false })
     }
 
     /// The writer's session.
@@ -201,7 +201,7 @@ impl RowWriter {
             return Ok(has_triggers);
         }
         self.executor.client.batch_execute(RELAX_CONSTRAINTS).await?;
-        let triggers = self.change_log.as_ref().map(|change_log| &change_log.triggers[..]);
+        let triggers = self.executor.change_log.as_ref().map(|change_log| &change_log.triggers[..]);
         Ok(*self.has_triggers.insert(prepare_triggers(&self.executor.client, triggers).await?))
     }
 

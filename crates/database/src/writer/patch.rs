@@ -98,7 +98,7 @@ impl PatchWriter {
             if !self.targets.contains_key(table) {
                 let schema = table.schema.strip_prefix(&self.schema_prefix).unwrap_or_default();
                 let local_table = TableSchema { schema: schema.into(), ..(**table).clone() };
-                let target = Target::read(client, &Arc::new(local_table), true).await?;
+                let target = Target::read(client, &Arc::new(local_table), true, &[]).await?;
                 self.targets.insert(table.clone(), target);
             }
             let mut builder =

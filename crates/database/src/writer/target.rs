@@ -19,7 +19,7 @@ pub(super) struct Target {
     pub(super) columns: Vec<Option<TargetColumn>>,
     /// Whether the table has a stored column that is not supplied.
     pub(super) has_added_column: bool,
-    /// The quoted name and an SQL literal for each column that is not supplied, and that an insert must set.
+    /// The quoted name and an SQL expression for each column that is not supplied, and that an insert must set.
     pub(super) placeholders: Vec<(String, String)>,
     /// The indexes of the columns by which a row is looked up.
     pub(super) key: Vec<usize>,
@@ -42,11 +42,12 @@ pub(super) struct TargetColumn {
 
 impl Target {
     /// With `has_only_key`, the old values of changes are only those of the `is_key` columns, if
-    /// there are any.
+    /// there are any. `logged_names` are the columns that production's table had in this generation, if known.
     pub(super) async fn read(
         client: &Client,
         supplied: &Arc<TableSchema>,
         has_only_key: bool,
+        logged_names: &[String],
     ) -> Result<Self, StatementError> {
         let TableSchema { schema, name, columns, .. } = &**supplied;
         let column_rows = client.query(include_str!("columns.sql"), &[schema, name]).await?;
@@ -66,7 +67,7 @@ impl Target {
                 .iter()
                 .find_map(|row| row.get::<_, Vec<&str>>(0).iter().map(find_index).collect()),
         };
-        Ok(Self {
+        let target = Self {
             supplied: supplied.clone(),
             quoted_name: format!("{}.{}", quote_identifier(schema), quote_identifier(name)),
             is_partitioned: first_row.get("is_partitioned"),
@@ -89,7 +90,31 @@ impl Target {
             })),
             is_key_unique: unique_key.is_some(),
             key: unique_key.unwrap_or(declared_key),
-        })
+        };
+        Ok(target.add_dropped_columns(&column_rows, logged_names))
+    }
+
+    /// Makes an insert copy a stored row's value into each required column that is among `logged_names` and is not
+    /// supplied. Production has dropped such a column, so the value only has to satisfy its type and checks.
+    fn add_dropped_columns(mut self, column_rows: &[Row], logged_names: &[String]) -> Self {
+        for row in
+            column_rows.iter().filter(|row| row.get::<_, Option<bool>>("is_required") == Some(true))
+        {
+            let name: String = row.get("name");
+            if logged_names.contains(&name)
+                && self.supplied.columns.iter().all(|it| it.name != name)
+            {
+                let name = quote_identifier(&name);
+                let mut value = format!("(SELECT {name} FROM {} LIMIT 1)", self.format_rows());
+                if let Some((_, fallback)) =
+                    self.placeholders.extract_if(.., |it| it.0 == name).next()
+                {
+                    value = format!("coalesce({value}, {fallback})");
+                }
+                self.placeholders.push((name, value));
+            }
+        }
+        self
     }
 
     /// Names the table's rows, without those of tables that inherit from it.

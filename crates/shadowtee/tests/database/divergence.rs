@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use rustix::process::Signal;
 use shadowtee_snapshot::Generator;
@@ -292,4 +292,59 @@ async fn a_start_that_is_cancelled_at_any_point_keeps_the_follower() {
         }
     }
     assert!(!Generator::start(fixture.builder.clone()).await.unwrap().has_diverged());
+}
+
+/// Restarts production with `max_wal_senders = sender_count`.
+async fn set_sender_count(followed: &mut Followed, sender_count: u32) {
+    followed
+        .fixture
+        .production
+        .execute(&format!("ALTER SYSTEM SET max_wal_senders = {sender_count}"))
+        .await;
+    followed.fixture.production.restart(Signal::QUIT, |_| {}).await;
+    followed.production = followed.fixture.production.connect().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_continues_after_production_has_had_no_wal_sender_to_spare() {
+    let mut followed = Followed::start_on_items().await;
+    set_sender_count(&mut followed, 0).await;
+    followed.generator.stop().await.unwrap();
+    followed.generator = Generator::start(followed.fixture.builder.clone()).await.unwrap();
+    followed.production.batch_execute("INSERT INTO items VALUES (1)").await.unwrap();
+    while followed.generator.describe_stall().is_none() {
+        followed.generator.follow_during(tokio::time::sleep(Duration::from_secs(1))).await;
+        assert!(!followed.generator.has_diverged());
+    }
+    followed.generator.follow_during(tokio::time::sleep(Duration::from_secs(2))).await;
+    set_sender_count(&mut followed, 10).await;
+    assert_eq!(followed.read_through_now().await.expect("the log has ended").len(), 1);
+    assert_eq!(followed.generator.describe_stall(), None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_start_that_is_refused_for_its_configuration_keeps_the_follower() {
+    let mut followed = Followed::start_on_items().await;
+    followed.generator.stop().await.unwrap();
+    let mut builder = followed.fixture.builder.clone();
+    builder.config.snapshot.empty_tables = vec!["misspelled".into()];
+    assert_contains(
+        &Generator::start(builder).await.err().unwrap().to_string(),
+        "matches no table",
+    );
+    followed.generator = Generator::start(followed.fixture.builder.clone()).await.unwrap();
+    assert_eq!(followed.commit("INSERT INTO items VALUES (1)").await.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_column_that_follows_an_unseen_one_ends_the_log() {
+    let script = "SET ROLE app; CREATE TABLE accounts (id int PRIMARY KEY, removed int);
+        ALTER TABLE accounts DROP removed; INSERT INTO accounts VALUES (1)";
+    let mut followed = Followed::start(&find_system_programs(), script, KEEP_ALL_POLICY).await;
+    let backfill = "ALTER TABLE accounts ADD fee int; UPDATE accounts SET fee = 1;
+        ALTER TABLE accounts ALTER fee SET DEFAULT 2";
+    assert_eq!(count_rows_until_end(&mut followed, backfill).await, None);
+    let redo = "ALTER TABLE accounts ADD discount int; UPDATE accounts SET discount = 30;
+        ALTER TABLE accounts DROP discount; ALTER TABLE accounts ADD discount int DEFAULT 0";
+    assert_eq!(count_rows_until_end(&mut followed, redo).await, Some(0));
 }

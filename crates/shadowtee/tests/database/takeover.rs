@@ -144,3 +144,26 @@ fn a_restarted_node_repeats_the_changes_of_the_schema_that_the_log_has() {
     fixture.execute("UPDATE events SET id = 2");
     observer.expect_prices(&fixture, raise_price(&fixture));
 }
+
+#[test]
+fn the_log_continues_after_the_server_of_the_follower_is_killed() {
+    let (fixture, generation) = start_fixture();
+    let mut observers = ["data", "other"].map(|name| Observer::open(&fixture, name, &generation));
+    let backends = find_processes(fixture.get_process_id("snapshot"), "shadowtee_admin shop");
+    backends.first().expect("the follower has no backend").send_signal(Signal::KILL);
+    let price = raise_price_until(&fixture, "snapshot", "continuing the change log");
+    observers.iter_mut().for_each(|observer| observer.expect_prices(&fixture, price));
+    assert_eq!(fixture.list_generations().len(), 1);
+}
+
+#[test]
+fn a_restarted_node_replaces_its_corrupt_copy_of_the_generation() {
+    let (mut fixture, generation) = start_fixture();
+    let mut observer = Observer::open(&fixture, "other", &generation);
+    fixture.cluster.stop_process("snapshot", Signal::KILL);
+    let path = generation.directory.join("data/PG_VERSION");
+    fs::write(&path, Vec::from_iter(fs::read(&path).unwrap().iter().map(|byte| !byte))).unwrap();
+    let price = raise_price(&fixture);
+    fixture.start_snapshot_node();
+    observer.expect_prices(&fixture, price);
+}

@@ -61,6 +61,9 @@ pub(crate) struct TableDigest {
     /// The columns that select it among the partitions of its root.
     pub(crate) partition_key: Vec<String>,
     pub(crate) columns: BTreeMap<String, ColumnDigest>,
+    /// How many of the columns that it has ever had are accounted for. State files before version 5 lack it.
+    #[serde(default)]
+    pub(crate) attribute_count: u32,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,6 +193,7 @@ impl TableDigest {
             key: list_names(|column| column.is_replica_identity),
             partition_key: list_names(|column| column.selects_partition),
             columns: columns.collect(),
+            attribute_count: table.attribute_count,
         }
     }
 

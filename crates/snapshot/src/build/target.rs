@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use futures::future::try_join_all;
-use parking_lot::Mutex;
 use shadowtee_database::{
-    Connector, Programs, SEARCH_PATH_STATEMENT, Server, ServerSpec, SqlContext, initialize_cluster,
+    Connector, Programs, SEARCH_PATH_STATEMENT, Server, ServerSpec, SqlContext, describe_sql_error,
+    initialize_cluster, vacuum_database,
 };
 use shadowtee_overlay::OwnedDirectory;
 use shadowtee_sandbox::{Sandbox, SandboxSpec};
 use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
 
-use crate::error::Result;
+use crate::error::{Result, SnapshotError};
 use crate::schema::UnenforcedConstraint;
 use crate::{SnapshotBuilder, Source, quote_identifier};
 
@@ -31,6 +32,10 @@ const SETTINGS: [(&str, &str); 12] = [
     ("wal_level", "minimal"),
     ("wal_recycle", "off"),
 ];
+
+/// The SQLSTATEs of a query that needs what no snapshot has: a connection, a foreign data wrapper's options, a
+/// password, a user mapping, a file, or a materialized view that needs one of them.
+const EXTERNAL_DATA_STATES: [&str; 6] = ["08", "HV", "2F003", "42704", "58P01", "55000"];
 
 pub(crate) struct Target {
     pub(crate) programs: Programs,
@@ -52,8 +57,9 @@ impl TargetDatabase {
     /// Executes `script` in one transaction, without production's event triggers.
     pub(crate) async fn execute_migration(&self, script: &str) -> Result<()> {
         let script = format!("SET session_replication_role = replica;\n{script}");
-        let result = self.connect().await?.batch_execute(&script).await;
-        Ok(result.describe_sql("change the follower's schema")?)
+        let client = self.connect().await.map_err(SnapshotError::from_connection)?;
+        let result = client.batch_execute(&script).await;
+        result.map_err(|error| SnapshotError::from_statement(error.into()))
     }
 
     pub(crate) async fn connect(&self) -> Result<Client> {
@@ -183,41 +189,27 @@ impl Target {
             if result.describe_sql(format_args!("find {name}"))?.get(0) {
                 let result =
                     client.batch_execute(&format!("REFRESH MATERIALIZED VIEW {name}")).await;
-                result.describe_sql(format_args!("refresh the materialized view {name}"))?;
+                let is_external = |state: &SqlState| {
+                    EXTERNAL_DATA_STATES.iter().any(|it| state.code().starts_with(it))
+                };
+                match result {
+                    Err(error) if error.code().is_some_and(is_external) => tracing::warn!(
+                        "the materialized view {name} is not populated, because it reads data from outside the \
+                         database: {}",
+                        describe_sql_error(&error)
+                    ),
+                    result => {
+                        result.describe_sql(format_args!("refresh the materialized view {name}"))?
+                    }
+                }
             }
         }
         Ok(())
     }
 
-    /// Freezes every row, so that reading a page never writes it to an overlay.
     pub(crate) async fn vacuum(&self, stream_count: usize) -> Result<()> {
-        let query = "SELECT format(CASE relkind WHEN 'p' THEN 'ANALYZE %s' \
-                                   ELSE 'VACUUM (FREEZE, ANALYZE) %s' END, oid::regclass) \
-                     FROM pg_class WHERE relkind IN ('r', 'm', 'p') \
-                     ORDER BY oid >= 16384, pg_relation_size(oid)";
-        let rows = self.connect().await?.query(query, &[]).await.describe_sql("list the tables")?;
-        let queue = Mutex::new(rows);
-        let take_statement = || queue.lock().pop().map(|row| row.get::<_, String>(0));
-        let streams = (0..stream_count).map(|_| async {
-            let client = self.connect().await?;
-            while let Some(statement) = take_statement() {
-                client
-                    .batch_execute(&statement)
-                    .await
-                    .describe_sql(format_args!("run {statement}"))?;
-            }
-            Result::<()>::Ok(())
-        });
-        try_join_all(streams).await?;
-        // A statement that is prepared while its table is known to be empty keeps scanning all of it.
-        let statement = "UPDATE pg_class SET reltuples = -1 WHERE relkind = 'r' AND reltuples = 0 \
-                         AND oid >= 16384 AND current_setting('server_version_num')::int >= 140000";
-        let client = self.connect().await?;
-        client.batch_execute(statement).await.describe_sql("reset the row counts")?;
-        Ok(client
-            .batch_execute("VACUUM (FREEZE) pg_class")
-            .await
-            .describe_sql("freeze pg_class")?)
+        let clients = try_join_all((0..stream_count).map(|_| self.connect())).await?;
+        Ok(vacuum_database(&clients).await?)
     }
 
     pub(crate) async fn stop(&mut self) -> Result<()> {

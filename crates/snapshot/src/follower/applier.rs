@@ -88,7 +88,7 @@ impl Applier {
     pub(super) async fn disconnect(&mut self) -> Result<()> {
         self.wait_for_log().await;
         if let Some(writer) = &mut self.writer {
-            writer.roll_back().await.map_err(to_divergence)?;
+            writer.roll_back().await.map_err(SnapshotError::from_statement)?;
         }
         self.writer = None;
         self.log.iter_mut().for_each(ChangeLogWriter::discard_staged_changes);
@@ -100,8 +100,7 @@ impl Applier {
         self.disconnect().await?;
         let connect =
             async { Result::<_>::Ok(SourceWriter::create(target.connect().await?).await?) };
-        let to_error = |error| SnapshotError::Diverged(format!("its server has failed: {error}"));
-        self.writer = Some(connect.await.map_err(to_error)?);
+        self.writer = Some(connect.await.map_err(SnapshotError::from_connection)?);
         Ok(())
     }
 
@@ -113,7 +112,9 @@ impl Applier {
                 Err(StatementError::ImagesTooLarge) => {
                     stack.extend([batch.split_off_half(), batch])
                 }
-                result => self.finish_batch(batch, result.map_err(to_divergence)?).await?,
+                result => {
+                    self.finish_batch(batch, result.map_err(SnapshotError::from_statement)?).await?
+                }
             }
         }
         Ok(())
@@ -136,7 +137,7 @@ impl Applier {
                 log.as_mut().map(|log| log_batch(log, &mut applied, batch, rows))
             {
                 // The follower continues for the next generation.
-                tracing::warn!("the change log ends until the next generation: {error}");
+                tracing::warn!("the follower stops appending to its change log: {error}");
                 log = None;
             }
             (log, applied.log_time)
@@ -144,7 +145,7 @@ impl Applier {
         let Some((position, complete_through)) = end else { return Ok(()) };
         self.complete_through = self.complete_through.max(complete_through);
         self.applied.position = position;
-        self.get_writer().commit().await.map_err(to_divergence)
+        self.get_writer().commit().await.map_err(SnapshotError::from_statement)
     }
 
     /// Starts the segment of the generation at `timestamp`, which has all that is applied. The
@@ -177,7 +178,7 @@ impl Applier {
         write: impl FnOnce(&mut ChangeLogWriter, &AppliedState) -> Result<(), DatabaseError>,
     ) {
         if let Some(Err(error)) = self.log.as_mut().map(|log| write(log, &self.applied)) {
-            tracing::warn!("the change log ends until the next generation: {error}");
+            tracing::warn!("the follower stops appending to its change log: {error}");
             self.log = None;
         }
     }
@@ -238,8 +239,4 @@ fn log_batch(
     // Production's slot is confirmed up to the position, so a successor must find it in a checkpoint.
     let has_moved = std::mem::replace(&mut applied.position, position) != position;
     if has_news || has_moved { publish_checkpoint(log, applied) } else { Ok(()) }
-}
-
-fn to_divergence(error: StatementError) -> SnapshotError {
-    SnapshotError::Diverged(error.to_string())
 }

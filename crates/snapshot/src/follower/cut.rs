@@ -44,9 +44,8 @@ pub(crate) async fn copy_clusters(
 ) -> Result<(Timestamp, Vec<ClusterCopy>, UnfollowedStores)> {
     let mut backups = Vec::new();
     for follower in followers.iter_mut() {
-        let result = Backup::connect(&follower.target).await;
-        let result = result
-            .map_err(|error| SnapshotError::Diverged(format!("its server has failed: {error}")));
+        let result =
+            Backup::connect(&follower.target).await.map_err(SnapshotError::from_connection);
         backups.push(follower.streams[0].record_divergence(result)?);
     }
     // A copy would otherwise have to replay the WAL of a backlog.

@@ -68,17 +68,18 @@ pub(super) struct Migration {
 }
 
 impl Migration {
-    /// The error says which difference the follower cannot repeat.
+    /// The error says which difference the follower cannot repeat. It removes the columns that neither version
+    /// has from the attribute counts of `new`.
     pub(super) fn plan(
         old: &SchemaObjects,
-        new: &SchemaObjects,
+        new: &mut SchemaObjects,
         history: &SchemaHistory,
     ) -> Result<Self, String> {
         if old.global_digest != new.global_digest {
             return Err("its roles or parameters differ".into());
         }
         let mut migration = Self::default();
-        for (&oid, table) in &new.tables {
+        for (&oid, table) in &mut new.tables {
             match old.tables.get(&oid) {
                 Some(old_table) => migration.compare_tables(oid, old_table, table, history)?,
                 None if history.ignored_names.contains(&table.name)
@@ -107,7 +108,7 @@ impl Migration {
         &mut self,
         oid: u32,
         old: &TableDigest,
-        new: &TableDigest,
+        new: &mut TableDigest,
         history: &SchemaHistory,
     ) -> Result<(), String> {
         let name = old.quote_name();
@@ -115,13 +116,21 @@ impl Migration {
             return Err(format!("{name} has another name, parent or key"));
         }
         let last_number = old.columns.values().map(|column| column.number).max().unwrap_or(0);
+        let added_count = new.columns.keys().filter(|it| !old.columns.contains_key(*it)).count();
+        // A column with a higher number follows one that was added and dropped meanwhile. That one may have had
+        // its name, and the stream has its values.
+        let known_count = old.attribute_count.max(last_number) + added_count as u32;
+        new.attribute_count = new.attribute_count.min(known_count);
         for (column_name, column) in &new.columns {
             let was_dropped =
                 || history.dropped_columns.get(&oid).is_some_and(|it| it.contains(column_name));
             match old.columns.get(column_name) {
                 Some(old_column) if old_column == column => {}
                 // A renamed column keeps its number.
-                None if !(1..=last_number).contains(&column.number) && !was_dropped() => {
+                None if !(1..=last_number).contains(&column.number)
+                    && column.number <= known_count
+                    && !was_dropped() =>
+                {
                     self.added_columns.insert((oid, column_name.clone()));
                 }
                 _ => {

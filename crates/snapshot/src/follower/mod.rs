@@ -26,13 +26,13 @@ mod watermark;
 use std::path::{Path, PathBuf};
 
 use futures::future::{join_all, try_join_all};
-use shadowtee_capture::Timestamp;
-use shadowtee_database::{Programs, run_blocking};
+use shadowtee_capture::{Fingerprint, Timestamp};
+use shadowtee_database::{Programs, SnapshotStore, run_blocking};
 use shadowtee_overlay::OwnedDirectory;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::cut::{ClusterCopy, copy_clusters};
-pub(crate) use self::replica::Replica;
+pub(crate) use self::replica::{Replica, adopt_slots};
 use self::state::State;
 use self::stream::{DatabaseStream, SourceTables};
 use crate::build::Target;
@@ -119,16 +119,33 @@ impl Follower {
         self.streams.iter().any(DatabaseStream::is_generation_outdated)
     }
 
+    /// Whether another process has saved it, and production's schema has yet to be compared with it.
+    pub(crate) fn is_unverified(&self) -> bool {
+        self.streams.iter().any(DatabaseStream::is_unverified)
+    }
+
+    /// Returns why a database has got no changes for some time.
+    pub(crate) fn describe_stall(&self) -> Option<String> {
+        self.streams.iter().find_map(DatabaseStream::describe_stall)
+    }
+
     /// Returns why a database no longer has production's content. The follower must then be discarded.
     pub(crate) fn find_divergence(&self) -> Option<SnapshotError> {
         self.streams.iter().find_map(|stream| stream.check_divergence().err())
     }
 
-    /// Stops the cluster and keeps it, and the slots, for [`resume`](Self::resume).
-    pub(crate) async fn stop(self) -> Result<()> {
+    /// Stops the cluster and keeps it, and the slots, for [`resume`](Self::resume). If that fails, it leaves the
+    /// change log of `store` to the next epoch.
+    pub(crate) async fn stop(self, store: &SnapshotStore) -> Result<()> {
         let Self { mut streams, mut target, storage } = self;
-        try_join_all(streams.iter_mut().map(DatabaseStream::disconnect)).await?;
-        target.stop().await?;
+        let abandon_log = |error: &SnapshotError| {
+            if !matches!(error, SnapshotError::Diverged(_)) {
+                store.abandon_change_log(error);
+            }
+        };
+        let result = try_join_all(streams.iter_mut().map(DatabaseStream::disconnect)).await;
+        result.inspect_err(abandon_log)?;
+        target.stop().await.inspect_err(abandon_log)?;
         drop(target);
         run_blocking(move || {
             let mut states = streams.into_iter().map(DatabaseStream::pause);
@@ -142,6 +159,7 @@ impl Follower {
             Ok(())
         })
         .await
+        .inspect_err(abandon_log)
     }
 
     /// Kills the cluster and deletes it.
@@ -150,6 +168,27 @@ impl Follower {
         drop((streams, target));
         run_blocking(move || drop(storage)).await;
     }
+}
+
+/// Deletes the rows of each follower that an earlier process has left in `store`, unless it can be resumed and
+/// masks with `fingerprint`.
+pub(crate) async fn remove_replaced_followers(
+    store: &SnapshotStore,
+    fingerprint: Fingerprint,
+) -> Result<()> {
+    let store = store.clone();
+    run_blocking(move || {
+        for directory in store.list_follower_directories()? {
+            if State::read_first(&directory).is_none_or(|state| state.fingerprint != fingerprint) {
+                State::remove_file(&directory)?;
+                // The directory stays, since it is an earlier release's only marker of the slot.
+                drop(OwnedDirectory::adopt(directory.join(DATA_DIRECTORY)));
+                drop(OwnedDirectory::adopt(directory.join(SCRATCH_DIRECTORY)));
+            }
+        }
+        Ok(())
+    })
+    .await
 }
 
 /// Applies the changes of `followers` while `future` runs. The first result is an error only if one of them

@@ -5,6 +5,7 @@ use shadowtee_database::SqlContext;
 use shadowtee_database::replication::APPLICATION_NAME;
 use shadowtee_masking::{Action, ColumnType, Masker};
 
+use super::slot::read_confirmed_position;
 use crate::Source;
 use crate::build::{SourceView, select_tables};
 use crate::error::Result;
@@ -59,8 +60,10 @@ pub async fn list_follow_problems(config: &DatabaseConfig, masker: &Masker) -> R
     {
         problems.push(SYNCHRONOUS_STANDBY_PROBLEM.into());
     }
+    // While the slot retains every change, a refused connection only delays the follower.
     if problems.is_empty()
         && let Err(error) = view.source.connect_for_replication().await
+        && read_confirmed_position(&view.client, &config.snapshot.slot_name).await?.is_none()
     {
         problems.push(format!("a replication connection is refused: {error}"));
     }

@@ -28,6 +28,16 @@ pub(super) async fn read_confirmed_position(client: &Client, name: &str) -> Resu
     Ok(row.and_then(|row| row.get::<_, Option<&str>>(0).map(str::parse)).transpose()?)
 }
 
+pub(super) fn create_loss_error(name: &str) -> SnapshotError {
+    SnapshotError::Diverged(format!("the replication slot {name} is lost"))
+}
+
+/// Fails with a divergence if production lacks the slot of `config`, or has invalidated it.
+pub(crate) async fn check_slot(config: &DatabaseConfig) -> Result<()> {
+    let (client, name) = (Source::new(config)?.connect().await?, &config.snapshot.slot_name);
+    read_confirmed_position(&client, name).await?.map(drop).ok_or_else(|| create_loss_error(name))
+}
+
 /// Whether production has the follower's replication slot `name`.
 pub async fn has_slot(config: &DatabaseConfig, name: &str) -> Result<bool> {
     let client = Source::new(config)?.connect().await?;
@@ -36,9 +46,15 @@ pub async fn has_slot(config: &DatabaseConfig, name: &str) -> Result<bool> {
 }
 
 /// Drops the slot that the store of `builder` has recorded, if any, and then the record. It fails unless the
-/// cluster confirms that this node is still in charge, since the slot may be another node's by now.
+/// cluster confirms that this node is still in charge, since the slot may be another node's by now. An abandoned
+/// change log needs the slot too.
 pub(crate) async fn drop_recorded_slot(builder: &SnapshotBuilder) -> Result<()> {
     let SnapshotBuilder { config, store, fingerprint_reader, .. } = builder;
+    if let Some(reason) = store.get_abandonment_reason() {
+        return Err(SnapshotError::Refused(format!(
+            "the replication slot is kept, because {reason}"
+        )));
+    }
     fingerprint_reader().await.ok_or(SnapshotError::UnconfirmedPolicy)?;
     if store.may_have_slot() {
         drop_slot(config, &store.read_slot_name(config)?).await?;

@@ -1,6 +1,7 @@
 //! Remembers which server has the replication slot, so that a change of `source_url` leaves none behind.
 //!
-//! A record is the file `.slot-HASH` in the snapshot store. It has no credentials.
+//! A record is the file `.slot-HASH` in the snapshot store. It has no credentials. The change log's checkpoints
+//! pass the records to the node that takes over.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -21,8 +22,8 @@ const RECORD_PREFIX: &str = ".slot-";
 const TEMPORARY_PREFIX: &str = ".slot.new-";
 const FORMAT_VERSION: u32 = 1;
 
-#[derive(Serialize, Deserialize)]
-struct SlotRecord {
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct SlotRecord {
     format_version: u32,
     slot_name: String,
     location: SourceLocation,
@@ -45,17 +46,40 @@ pub(super) fn add_record(
     let (slot_name, location) =
         (config.snapshot.slot_name.clone(), Source::new(config)?.get_location());
     store.create_slot_marker(&slot_name)?;
+    write_record(store, &SlotRecord { format_version: FORMAT_VERSION, slot_name, location, system })
+}
+
+pub(super) fn write_record(store: &SnapshotStore, record: &SlotRecord) -> Result<()> {
+    let SlotRecord { slot_name, location, .. } = record;
     let (path, temporary_path) = (
-        get_record_path(store, &location, &slot_name),
+        get_record_path(store, location, slot_name),
         store.directory().join(format!("{TEMPORARY_PREFIX}{slot_name}")),
     );
-    let record = SlotRecord { format_version: FORMAT_VERSION, slot_name, location, system };
     let write = || {
-        fs::write(&temporary_path, serde_json::to_vec(&record)?)?;
+        fs::write(&temporary_path, serde_json::to_vec(record)?)?;
         flush_path(&temporary_path)?;
         fs::rename(&temporary_path, &path).and_then(|()| flush_path(store.directory()))
     };
     Ok(write().describe_path("write", &path)?)
+}
+
+fn list_record_paths(store: &SnapshotStore) -> Vec<PathBuf> {
+    let entries = fs::read_dir(store.directory()).into_iter().flatten().flatten();
+    let records = entries.filter(|it| it.file_name().to_string_lossy().starts_with(RECORD_PREFIX));
+    records.map(|entry| entry.path()).collect()
+}
+
+fn read_record(path: &Path) -> Result<SlotRecord> {
+    let record = fs::read(path).and_then(|encoded| match serde_json::from_slice(&encoded)? {
+        record @ SlotRecord { format_version: FORMAT_VERSION, .. } => Ok(record),
+        _ => Err(std::io::Error::other(format!("its format version is not {FORMAT_VERSION}"))),
+    });
+    Ok(record.describe_path("read", path)?)
+}
+
+/// Omits a record that cannot be read, which [`drop_former_slots`] reports.
+pub(super) fn list_records(store: &SnapshotStore) -> Vec<SlotRecord> {
+    list_record_paths(store).iter().filter_map(|path| read_record(path).ok()).collect()
 }
 
 /// Deletes the records of the slot of the database in `config`.
@@ -81,22 +105,14 @@ pub async fn drop_former_slots(config: &DatabaseConfig, store: &SnapshotStore) -
     };
     let (current_paths, mut result) =
         (Vec::from_iter(databases.iter().filter_map(get_path)), Ok(()));
-    for entry in fs::read_dir(store.directory()).into_iter().flatten().flatten() {
-        if entry.file_name().to_string_lossy().starts_with(RECORD_PREFIX)
-            && !current_paths.contains(&entry.path())
-        {
-            result = result.and(drop_former_slot(&databases, entry.path()).await);
-        }
+    for path in list_record_paths(store).into_iter().filter(|it| !current_paths.contains(it)) {
+        result = result.and(drop_former_slot(&databases, path).await);
     }
     result
 }
 
 async fn drop_former_slot(databases: &[DatabaseConfig], path: PathBuf) -> Result<()> {
-    let record = fs::read(&path).and_then(|encoded| match serde_json::from_slice(&encoded)? {
-        record @ SlotRecord { format_version: FORMAT_VERSION, .. } => Ok(record),
-        _ => Err(std::io::Error::other(format!("its format version is not {FORMAT_VERSION}"))),
-    });
-    let SlotRecord { slot_name, location, system, .. } = record.describe_path("read", &path)?;
+    let SlotRecord { slot_name, location, system, .. } = read_record(&path)?;
     let result = slot::drop_unused_slot(databases, &location, system.as_deref(), &slot_name).await;
     result.map_err(|error| {
         SnapshotError::Refused(format!(

@@ -13,6 +13,7 @@ use shadowtee_overlay::PathContext;
 use super::applier::AppliedState;
 use super::flush_path;
 use super::migration::SchemaHistory;
+use super::slot_records::SlotRecord;
 use super::table_versions::TableVersions;
 use crate::SnapshotBuilder;
 use crate::build::SchemaObjects;
@@ -20,7 +21,7 @@ use crate::error::Result;
 
 /// Exists only while the cluster is cleanly stopped and on disk.
 const STATE_FILE: &str = "state.json";
-pub(super) const STATE_FORMAT_VERSION: u32 = 4;
+pub(super) const STATE_FORMAT_VERSION: u32 = 5;
 
 /// What identifies the content of one of the follower's databases.
 #[derive(Clone, Serialize, Deserialize)]
@@ -54,13 +55,15 @@ pub(super) struct State {
     pub(super) layout_digest: Option<u64>,
     #[serde(default)]
     pub(super) history: SchemaHistory,
+    /// The slots that the node may have in production, of all databases. Versions 1 to 4 lack it.
+    #[serde(default)]
+    pub(super) slot_records: Vec<SlotRecord>,
 }
 
 impl State {
     /// Returns the state of each of `databases` in the file in `directory`, if it has exactly those.
     pub(super) fn read_file(directory: &Path, databases: &[SnapshotBuilder]) -> Option<Vec<Self>> {
-        let encoded = std::fs::read(directory.join(STATE_FILE)).ok()?;
-        let mut first: Self = serde_json::from_slice(&encoded).ok()?;
+        let mut first = Self::read_first(directory)?;
         let further_states = std::mem::take(&mut first.further_states);
         let names = databases[1..].iter().filter_map(|builder| builder.config.name.as_ref());
         names
@@ -68,10 +71,17 @@ impl State {
             .then(|| [first].into_iter().chain(further_states.into_values()).collect())
     }
 
+    /// Returns the state of the first database in the file in `directory`.
+    pub(super) fn read_first(directory: &Path) -> Option<Self> {
+        serde_json::from_slice(&std::fs::read(directory.join(STATE_FILE)).ok()?).ok()
+    }
+
     pub(super) fn remove_file(directory: &Path) -> Result<()> {
         let path = directory.join(STATE_FILE);
-        let result = std::fs::remove_file(&path).and_then(|()| flush_path(directory));
-        Ok(result.describe_path("remove", &path)?)
+        match std::fs::remove_file(&path).and_then(|()| flush_path(directory)) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+            result => Ok(result.describe_path("remove", &path)?),
+        }
     }
 
     /// Flushes `directory`, and then adds the file.

@@ -51,16 +51,13 @@ impl Generator {
         generation: Option<&Generation>,
         stop: &CancellationToken,
     ) -> Result<Self> {
-        standby.discard_if_replaced(builder.masker.fingerprint()).await;
+        standby.discard_if_replaced(&builder.store, builder.masker.fingerprint()).await?;
         let names = Vec::from_iter(builder.config.named_databases.keys().map(String::as_str));
         builder.store.remove_other_followers(&names)?;
         let is_required = builder.config.snapshot.method == Some(SnapshotMethod::Follow);
         let (mut servers, mut selections) = (Vec::new(), Vec::new());
         for mut server in builder.list_servers().into_iter().map(FollowedServer::new) {
             let result = stop.run_until_cancelled(server.select_databases(is_required)).await;
-            if let Some(Err(SnapshotError::Refused(_))) = result {
-                server.discard_follower().await;
-            }
             selections.push(result.ok_or(SnapshotError::Cancelled)??);
             servers.push(server);
         }
@@ -87,6 +84,16 @@ impl Generator {
     /// Returns the failure that has ended a change log, while a new snapshot would continue it.
     pub fn describe_divergence(&self) -> Option<&str> {
         self.servers.iter().find_map(FollowedServer::describe_divergence)
+    }
+
+    /// Whether a change log has ended because this process could not continue the follower of an earlier one.
+    pub fn has_diverged_at_start(&self) -> bool {
+        self.servers.iter().any(FollowedServer::has_diverged_at_start)
+    }
+
+    /// Returns why a follower, whose change log continues, has got no changes for some time.
+    pub fn describe_stall(&self) -> Option<String> {
+        self.servers.iter().flat_map(|server| &server.follower).find_map(Follower::describe_stall)
     }
 
     /// Whether the last snapshot lacks a change of production's schema that a follower has repeated.
@@ -207,6 +214,11 @@ impl Generator {
     /// Stops the followers and keeps them, with their slots, for the next start.
     pub async fn stop(mut self) -> Result<()> {
         join_all(self.servers.iter_mut().map(FollowedServer::stop)).await.into_iter().collect()
+    }
+
+    /// Deletes the followers, and keeps their slots for the next epoch.
+    pub async fn delete_followers(mut self) {
+        join_all(self.servers.iter_mut().map(FollowedServer::delete_follower)).await;
     }
 
     /// Deletes the followers, and leaves their slots to the node that has taken over.

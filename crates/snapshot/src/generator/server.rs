@@ -8,7 +8,7 @@ use shadowtee_overlay::OwnedDirectory;
 use tokio_util::sync::CancellationToken;
 
 use crate::error::{Result, SnapshotError};
-use crate::follower::{Follower, Replica, slot, slot_records};
+use crate::follower::{Follower, Replica, adopt_slots, slot, slot_records};
 use crate::standby::StandbyServer;
 use crate::{SnapshotBuilder, list_server_problems};
 
@@ -22,6 +22,9 @@ pub(super) struct FollowedServer {
     pub(super) has_diverged: bool,
     /// Why the follower was lost or could not be loaded, until a snapshot has a change log again.
     divergence_cause: Option<String>,
+    /// Whether the follower is one that this process has loaded, or has compared with production. It keeps its
+    /// value once the follower is lost.
+    is_verified: bool,
     /// Since the last load that succeeded.
     failed_load_count: u32,
     /// Whether the snapshot that is being created has tried to load the follower.
@@ -37,6 +40,7 @@ impl FollowedServer {
             follower: None,
             has_diverged: false,
             divergence_cause: None,
+            is_verified: false,
             failed_load_count: 0,
             has_tried_load: false,
             last_timestamp: None,
@@ -44,21 +48,24 @@ impl FollowedServer {
     }
 
     /// Returns the databases that are to be followed. With `is_required`, an obstacle in the unnamed one is
-    /// an error.
-    pub(super) async fn select_databases(&self, is_required: bool) -> Result<Vec<SnapshotBuilder>> {
+    /// an error, which discards the follower.
+    pub(super) async fn select_databases(
+        &mut self,
+        is_required: bool,
+    ) -> Result<Vec<SnapshotBuilder>> {
         let first = &self.databases[0];
         if first.config.snapshot.method == Some(SnapshotMethod::Copy) {
             return Ok(Vec::new());
         }
         let configs = Vec::from_iter(self.databases.iter().map(|it| it.config.clone()));
         let mut selected = Vec::new();
-        for (builder, problems) in
-            self.databases.iter().zip(list_server_problems(&configs, &first.masker).await?)
-        {
+        let problem_lists = list_server_problems(&configs, &first.masker).await?;
+        for (builder, problems) in self.databases.clone().iter().zip(problem_lists) {
             let list = problems.join("\n  - ");
             match &builder.config.name {
                 _ if problems.is_empty() => selected.push(builder.clone()),
                 None if is_required => {
+                    self.discard_follower().await;
                     return Err(SnapshotError::Refused(format!(
                         "database.snapshot.method = \"follow\" is refused. Use \"copy\", or fix this in production:\n  - {list}"
                     )));
@@ -85,7 +92,17 @@ impl FollowedServer {
             self.follower = Box::pin(Follower::resume(databases, stop)).await?;
         }
         if let (Some(generation), None) = (generation, &self.follower) {
-            self.follower = Box::pin(self.take_over(databases, standby, generation, stop)).await?;
+            match Box::pin(self.take_over(databases, standby, generation, stop)).await {
+                Ok(None) if !databases.is_empty() && self.databases[0].store.may_have_slot() => {
+                    self.divergence_cause = Some("the stopped follower cannot be resumed".into());
+                }
+                Ok(follower) => self.follower = follower,
+                Err(error @ SnapshotError::Diverged(_)) => {
+                    tracing::warn!("the change log of generation {} ends: {error}", generation.id);
+                    self.divergence_cause = Some(error.to_string());
+                }
+                Err(error) => return Err(error),
+            }
         }
         standby.discard_replica().await;
         self.has_diverged = !databases.is_empty() && self.follower.is_none();
@@ -96,6 +113,8 @@ impl FollowedServer {
         Ok(())
     }
 
+    /// Returns `None` if there is no change log to continue. Only a divergence says that it cannot be continued,
+    /// and the call must be repeated after any other error.
     async fn take_over(
         &self,
         databases: &[SnapshotBuilder],
@@ -103,46 +122,64 @@ impl FollowedServer {
         generation: &Generation,
         stop: &CancellationToken,
     ) -> Result<Option<Follower>> {
-        if databases.is_empty() {
-            // The previous node may have left its slots.
-            let followed = self.databases.iter().filter(|_| standby.replica.is_some());
-            for SnapshotBuilder { config, store, .. } in followed {
-                store.create_slot_marker(&config.snapshot.slot_name)?;
+        let prepare = async {
+            let adoption = adopt_slots(&self.databases, standby.replica.as_ref(), generation).await;
+            // A lost slot ends the wait for a log that cannot be read.
+            if !matches!(adoption, Ok(false)) {
+                for builder in databases {
+                    slot::check_slot(&builder.config).await?;
+                }
             }
+            adoption
+        };
+        let has_checkpoint =
+            stop.run_until_cancelled(prepare).await.ok_or(SnapshotError::Cancelled)??;
+        if databases.is_empty() || !has_checkpoint {
             return Ok(None);
         }
-        // The replica can be on a log that has ended before `generation`.
-        let load = async {
-            while !standby.apply_batches().await? {}
-            Result::<_>::Ok(standby.load_replica(&self.databases, generation).await)
-        };
-        let result =
-            match stop.run_until_cancelled(load).await.ok_or(SnapshotError::Cancelled)?? {
-                Ok(()) if standby.replica.is_none() => return Ok(None),
-                Ok(()) => Replica::promote(&mut standby.replica, databases, stop).await,
-                Err(error) => Err(error),
-            };
-        match result {
-            Ok(follower) => {
-                tracing::info!("continuing the change log of generation {}", generation.id);
-                Ok(Some(follower))
+        loop {
+            // An earlier replica can be damaged, or on a log that has ended before `generation`.
+            let is_new = standby.replica.is_none();
+            if is_new {
+                let load = stop.run_until_cancelled(Replica::load(&self.databases, generation));
+                standby.replica = Box::pin(load).await.ok_or(SnapshotError::Cancelled)??;
             }
-            Err(error) if standby.replica.is_some() || stop.is_cancelled() => Err(error),
-            Err(error) => {
-                tracing::warn!("the change log of generation {} ends: {error}", generation.id);
-                Ok(None)
+            if standby.replica.is_none() {
+                return Ok(None);
+            }
+            match Replica::promote(&mut standby.replica, databases, stop).await {
+                Ok(follower) => {
+                    tracing::info!("continuing the change log of generation {}", generation.id);
+                    return Ok(Some(follower));
+                }
+                Err(error) if error.is_follower_lost() => {
+                    standby.discard_replica().await;
+                    if is_new {
+                        return Err(error);
+                    }
+                    tracing::warn!("building the follower again: {error}");
+                }
+                Err(error) => return Err(error),
             }
         }
     }
 
     /// Returns the failure that has ended the change log, while a new snapshot would continue it.
     pub(super) fn describe_divergence(&self) -> Option<&str> {
+        let has_gap = |timestamp| self.databases[0].store.has_change_log_gap(timestamp);
+        if self.follower.is_some() && self.last_timestamp.is_some_and(has_gap) {
+            return Some("the log nodes have lost a part of it, as after a restore");
+        }
         if self.follower.as_ref().is_some_and(Follower::is_log_interrupted) {
             return Some(
                 "the follower cannot append to it, or production has removed a large partition",
             );
         }
         self.divergence_cause.as_deref().filter(|_| self.has_diverged)
+    }
+
+    pub(super) fn has_diverged_at_start(&self) -> bool {
+        !self.is_verified && self.describe_divergence().is_some()
     }
 
     pub(super) fn needs_load(&self) -> bool {
@@ -152,7 +189,7 @@ impl FollowedServer {
     /// Leaves the server without a follower if it cannot be followed at present.
     pub(super) async fn load_follower(&mut self) -> Result<()> {
         let databases = self.select_databases(false).await?;
-        self.has_tried_load = true;
+        (self.has_tried_load, self.is_verified) = (true, true);
         if databases.is_empty() {
             self.failed_load_count = 0;
         }
@@ -176,9 +213,9 @@ impl FollowedServer {
 
     /// Discards the follower if it has diverged, and returns whether it had.
     pub(super) async fn handle_divergence(&mut self) -> bool {
-        let Some(error) = self.follower.as_ref().and_then(Follower::find_divergence) else {
-            return false;
-        };
+        let Some(follower) = &self.follower else { return false };
+        self.is_verified |= !follower.is_unverified() && !follower.is_log_interrupted();
+        let Some(error) = follower.find_divergence() else { return false };
         if self.has_tried_load {
             self.handle_failed_load(&error).await;
         } else {
@@ -220,7 +257,7 @@ impl FollowedServer {
         self.databases.iter().try_for_each(|it| slot_records::forget_slot(&it.store, &it.config))
     }
 
-    async fn delete_follower(&mut self) {
+    pub(super) async fn delete_follower(&mut self) {
         if let Some(follower) = self.follower.take() {
             follower.discard().await;
         }
@@ -240,7 +277,7 @@ impl FollowedServer {
     /// Stops the follower and keeps it, with its slots, for the next start.
     pub(super) async fn stop(&mut self) -> Result<()> {
         let result = match self.follower.take() {
-            Some(follower) => match follower.stop().await {
+            Some(follower) => match follower.stop(&self.databases[0].store).await {
                 Ok(()) => return Ok(()),
                 Err(error) => Err(error),
             },

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::fmt;
 
 use shadowtee_config::DatabaseConfig;
-use shadowtee_database::{SqlContext, quote_identifier};
+use shadowtee_database::{FOREIGN_ANCESTORS_QUERY, SqlContext, quote_identifier};
 use tokio_postgres::{Client, Row};
 
 use self::types::TypeCatalog;
@@ -77,6 +77,10 @@ pub struct Table {
     pub(crate) oid: u32,
     /// Changes when the table is truncated or rewritten.
     pub(crate) file_node: u32,
+    /// How many columns it has ever had.
+    pub(crate) attribute_count: u32,
+    /// If a foreign table is among its partitions or inherits from it: itself and its other descendants, as SQL.
+    local_relations: Option<Vec<String>>,
     pub(crate) is_unlogged: bool,
     /// Whether the WAL identifies the row that an update or delete changes.
     pub(crate) has_replica_identity: bool,
@@ -95,6 +99,17 @@ impl Table {
         let mut columns = self.columns.iter();
         columns.clone().any(|column| column.is_replica_identity)
             && columns.any(|column| column.selects_partition && !column.is_replica_identity)
+    }
+
+    /// Returns a `FROM` item without an alias for its rows and those of its descendants. It omits foreign tables,
+    /// since reading one would make production connect to another server.
+    pub fn format_local_rows(&self) -> String {
+        let Some(relations) = &self.local_relations else { return self.name.quote() };
+        let names =
+            Vec::from_iter(self.columns.iter().map(|it| quote_identifier(&it.name))).join(", ");
+        let queries =
+            relations.iter().map(|relation| format!("SELECT {names} FROM ONLY {relation}"));
+        format!("({})", Vec::from_iter(queries).join(" UNION ALL "))
     }
 
     /// Iterates over the columns that `COPY` carries.
@@ -182,16 +197,21 @@ impl DatabaseSchema {
     /// `client` must be in a repeatable read transaction.
     pub(crate) async fn read(client: &Client) -> Result<Self> {
         let major_version = read_major_version(client).await?;
-        let (type_rows, column_rows, constraint_rows, table_rows) = tokio::try_join!(
-            client.query(include_str!("types.sql"), &[]),
-            client.query(include_str!("columns.sql"), &[]),
-            client.query(include_str!("constraints.sql"), &[]),
-            client.query(include_str!("tables.sql"), &[]),
-        )
-        .describe_sql("read production's schema")?;
+        let (type_rows, column_rows, constraint_rows, table_rows, ancestor_rows) =
+            tokio::try_join!(
+                client.query(include_str!("types.sql"), &[]),
+                client.query(include_str!("columns.sql"), &[]),
+                client.query(include_str!("constraints.sql"), &[]),
+                client.query(include_str!("tables.sql"), &[]),
+                client.query(FOREIGN_ANCESTORS_QUERY, &[]),
+            )
+            .describe_sql("read production's schema")?;
         let (columns, constraints) =
             (group_by_table(&column_rows), group_by_table(&constraint_rows));
         let types = TypeCatalog::new(&type_rows, &columns);
+        let mut local_relations = HashMap::<u32, Vec<String>>::from_iter(
+            ancestor_rows.iter().map(|row| (row.get("oid"), row.get("local_relations"))),
+        );
         let tables = table_rows.iter().filter_map(|row| {
             let oid = row.get("oid");
             let columns = columns.get(&oid).into_iter().flatten();
@@ -204,6 +224,8 @@ impl DatabaseSchema {
                 constraints: constraints.map(|row| convert_constraint(row)).collect(),
                 oid,
                 file_node: row.get("file_node"),
+                attribute_count: row.get("attribute_count"),
+                local_relations: local_relations.remove(&oid),
                 is_unlogged: row.get("is_unlogged"),
                 has_replica_identity: row.get("has_replica_identity"),
                 has_replica_trigger: row.get("has_replica_trigger"),

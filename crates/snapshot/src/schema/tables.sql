@@ -6,6 +6,7 @@ SELECT class.oid,
        root.relname::text AS root_name,
        class.relkind = 'r' AS has_storage,
        class.relfilenode AS file_node,
+       class.relnatts::int::oid AS attribute_count,
        class.relpersistence = 'u' AS is_unlogged,
        class.relreplident = 'f'
            OR EXISTS (SELECT FROM pg_index

@@ -7,8 +7,10 @@
 //!
 //! A segment on this machine can grow only while its writer holds a lock on it, or while the file
 //! `SEGMENT.paused` says that a stopped follower will continue it. The log ends once the
-//! [`ChangeLogUploader`] has sealed the durable copy of a segment that has no successor.
+//! [`ChangeLogUploader`] has sealed the durable copy of a segment that has no successor. It seals none after a
+//! [failure of this machine](SnapshotStore::abandon_change_log), which so has the same effect as a crash.
 
+mod abandonment;
 mod merge;
 mod projection;
 mod reader;
@@ -59,6 +61,15 @@ pub struct ChangeLogDescription {
     pub columns: Vec<Vec<String>>,
     /// Production's triggers, whose effects the log includes.
     pub triggers: Vec<TriggerName>,
+}
+
+impl ChangeLogDescription {
+    /// Returns the names of the logged columns of `table`, or none if they are unknown.
+    pub(crate) fn get_columns(&self, table: &TableSchema) -> &[String] {
+        let index =
+            self.tables.iter().position(|it| (&it.0, &it.1) == (&table.schema, &table.name));
+        index.and_then(|index| self.columns.get(index)).map_or(&[], Vec::as_slice)
+    }
 }
 
 /// One of production's transactions. One of several MiB is split into consecutive parts with the

@@ -13,6 +13,7 @@ use shadowtee_rpc::{Client, Method, Role, Router, Status, WithPayloads};
 use super::projection::ProjectedTable;
 use super::*;
 use crate::run_blocking;
+use crate::store::replicas::ReplicaName;
 use crate::store::transfer::{CHUNK_BYTES, ChunkRequest, read_chunk};
 
 /// The answer's header says whether the segment can grow.
@@ -89,6 +90,8 @@ pub(super) struct SegmentReader {
     pub(super) replicas: Option<FileClient>,
     /// The snapshot node, for a segment of an earlier release that it has yet to upload.
     server: Option<Client>,
+    /// Whether it waits for a segment that the snapshot node may still upload.
+    awaits_uploads: bool,
     /// Where `buffer` ends.
     position: SegmentPosition,
     buffer: BytesMut,
@@ -136,6 +139,7 @@ impl SnapshotStore {
             checked_at: Instant::now(),
             replicas: replicas.transpose().map_err(|error| to_error(&segment, error))?,
             server: server.transpose().map_err(|error| to_error(&segment, error))?,
+            awaits_uploads: true,
             position: SegmentPosition { segment, offset: 0 },
             buffer: BytesMut::new(),
             tables: HashMap::new(),
@@ -161,7 +165,7 @@ impl SnapshotStore {
 
 impl SegmentReader {
     pub(super) fn without_local_copy(self) -> Self {
-        Self { directory: None, server: None, ..self }
+        Self { directory: None, server: None, awaits_uploads: false, ..self }
     }
 
     pub(super) fn segment(&self) -> &Segment {
@@ -244,13 +248,40 @@ impl SegmentReader {
             (Ok(Some(chunk)), ..) => Ok(chunk),
             (_, Some(chunk), _) if chunk.can_grow => Ok(chunk),
             (Err(error), ..) => Err(error.to_string()),
-            (Ok(None), None, Some(server)) => {
-                let response = server.call(READ_SEGMENT, &self.position, READ_TIMEOUT).await;
-                Ok(Chunk::from_response(response.map_err(|it| it.to_string())?)
-                    .unwrap_or(Chunk::END))
+            (Ok(None), Some(_), _) => Ok(Chunk::END),
+            (Ok(None), None, server) => {
+                if let Some(server) = server {
+                    let response = server.call(READ_SEGMENT, &self.position, READ_TIMEOUT).await;
+                    if let Some(chunk) =
+                        Chunk::from_response(response.map_err(|it| it.to_string())?)
+                    {
+                        return Ok(chunk);
+                    }
+                }
+                match self.is_segment_lost().await.map_err(|error| error.to_string())? {
+                    true => Ok(Chunk::END),
+                    false => Err("the log nodes lack it until the snapshot node uploads it".into()),
+                }
             }
-            (Ok(None), ..) => Ok(Chunk::END),
         }
+    }
+
+    /// Whether the current segment, which the log nodes have lacked, will never be uploaded. The snapshot node
+    /// uploads all of its segments before a snapshot, so a later snapshot proves that it has no copy.
+    async fn is_segment_lost(&self) -> Result<bool, FileError> {
+        let Some(replicas) = self.replicas.as_ref().filter(|_| self.awaits_uploads) else {
+            return Ok(true);
+        };
+        let files = replicas.list_files().await?;
+        if let Some(info) = files.get(&self.segment().format_replica_name()) {
+            let offset = self.position.offset;
+            let is_damaged = (info.readable_length..info.state.length).contains(&offset);
+            return Ok(info.state.is_deleted() || info.state.is_sealed && is_damaged);
+        }
+        Ok(files
+            .keys()
+            .filter_map(|name| ReplicaName::parse(name))
+            .any(|name| matches!(name, ReplicaName::Snapshot(it) if it > self.segment().timestamp)))
     }
 
     /// Returns `None` if the log nodes lack the bytes.

@@ -128,18 +128,18 @@ impl ChangeLogTail {
     }
 
     /// Opens the segment that continues the log after the last checkpoint, for the writer of `epoch`.
-    /// [`fence_writers`](Self::fence_writers) must have returned true.
-    pub async fn open_successor(&self, epoch: u64) -> Result<ChangeLogWriter> {
+    /// [`fence_writers`](Self::fence_writers) must have returned true. Returns `None` if the log has no
+    /// checkpoint to start at.
+    pub async fn open_successor(&self, epoch: u64) -> Result<Option<ChangeLogWriter>> {
         let successor = self.successor.clone().expect("the earlier writers are fenced");
         let count = self.checkpoint().and_then(|it| self.scanner.find_segment_count(it));
-        let count =
-            count.ok_or_else(|| to_error(&successor, "it has no checkpoint to start at"))?;
+        let Some(count) = count else { return Ok(None) };
         if let Some((segment, length)) = &self.scanner.last_written_end {
             self.replicate_last_block(segment, *length).await?;
         }
         let mut writer = self.store.open_segment_writer(successor, epoch)?;
         writer.append_continuation(count)?;
-        Ok(writer)
+        Ok(Some(writer))
     }
 
     /// The last write before `length` may have reached only a minority of the replicas.

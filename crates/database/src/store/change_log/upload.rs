@@ -2,7 +2,7 @@
 //!
 //! The segment on disk is the queue, so an outage of the log does not stop the follower.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -32,6 +32,8 @@ pub(in crate::store) struct UploadProgress {
     failure: Option<(Instant, String)>,
     /// Whether another writer has sealed a segment of this machine. Nothing becomes durable from then on.
     is_fenced: bool,
+    /// The generation whose log is being written here, if the log nodes have lost an earlier writer's part of it.
+    gap_timestamp: Option<Timestamp>,
 }
 
 /// Makes the change log of one store durable. It needs the admin role, and the store's serving lock.
@@ -92,6 +94,21 @@ impl SnapshotStore {
         std::future::pending().await
     }
 
+    /// Whether readers of the generation at `timestamp` cannot reach the segment that this machine writes.
+    pub fn has_change_log_gap(&self, timestamp: Timestamp) -> bool {
+        let progress = self.upload_progress.as_ref();
+        progress.is_some_and(|progress| progress.borrow().gap_timestamp == Some(timestamp))
+    }
+
+    /// Whether the newest segment that `log` has was written on another machine.
+    pub async fn is_continued_elsewhere(&self, log: &LogClient) -> Result<bool> {
+        let mut segments = list_replicated_segments(FileClient::new(log)).await?;
+        segments.retain(|_, info| !info.state.is_deleted());
+        let get_position = |segment: Segment| (segment.timestamp, segment.index);
+        let own_position = self.list_segments()?.into_iter().map(get_position).max();
+        Ok(segments.into_keys().map(get_position).max() > own_position)
+    }
+
     fn list_segments(&self) -> Result<Vec<Segment>> {
         let paths = list_directory(&self.directory.join(CHANGES_DIRECTORY))?;
         Ok(paths.iter().filter_map(|path| Segment::parse(get_name(path))).collect())
@@ -140,6 +157,7 @@ impl ChangeLogUploader {
     pub fn attach(store: &mut SnapshotStore, log: &LogClient, epoch: u64) -> Self {
         let (progress, receiver) = watch::channel(UploadProgress::default());
         (store.upload_progress, store.epoch) = (Some(receiver), epoch);
+        store.abandonment = Some(watch::Sender::default());
         let (store, client) = (store.clone(), FileClient::new(log));
         Self { store, client, uploads: BTreeMap::new(), progress }
     }
@@ -152,8 +170,7 @@ impl ChangeLogUploader {
 
     /// Also returns each replicated segment, and whether this machine has nothing to add to it.
     async fn compare_segments(&self) -> Result<Vec<(Segment, FileInfo, bool)>> {
-        let (store, mut segments) = (self.store.clone(), Vec::new());
-        let local_segments = run_blocking(move || store.measure_segments(|_| true)).await?;
+        let (local_segments, mut segments) = (self.measure_segments(|_| true).await?, Vec::new());
         for (segment, info) in list_replicated_segments(self.client.clone()).await? {
             let local_length = local_segments.get(&segment).map(|local| local.length);
             let is_finished = info.state.is_sealed
@@ -174,16 +191,55 @@ impl ChangeLogUploader {
     /// Ends the segments that this machine has neither continued nor can complete. It must succeed before
     /// [`run_uploads`](Self::run_uploads).
     pub async fn recover_segments(&mut self) -> Result<()> {
+        let mut segments = BTreeMap::new();
         for (segment, info, is_finished) in self.compare_segments().await? {
-            if is_finished && !info.state.is_sealed && !info.state.is_deleted() {
-                self.client.seal_file(&segment.format_replica_name(), info.state.length).await?;
-            }
+            segments.insert(segment.clone(), info);
             // Writes are sequential, so only the last block can have missed a majority.
             let last_offset = info.readable_length.saturating_sub(1);
             let durable_length = last_offset - last_offset % FILE_BLOCK_BYTES;
             self.uploads.insert(segment, SegmentUpload { durable_length, is_finished });
         }
+        self.seal_incomplete_segments(&segments).await
+    }
+
+    /// Seals those of `segments` whose writer has stopped and of which this machine has no complete copy.
+    ///
+    /// A writer has sealed its predecessors, so one that is open again was restored from a backup and lacks its
+    /// end. It stays open, as the evidence of that gap, until the writer has moved to a new generation.
+    async fn seal_incomplete_segments(&self, segments: &BTreeMap<Segment, FileInfo>) -> Result<()> {
+        let local_segments = self.measure_segments(|_| true).await?;
+        let is_incomplete = |segment: &Segment| {
+            let state = segments.get(segment).copied().unwrap_or_default().state;
+            let local_length = local_segments.get(segment).map(|local| local.length);
+            !state.is_sealed && !state.is_deleted() && local_length < Some(state.length)
+        };
+        let mut gaps = BTreeSet::new();
+        for (segment, _) in local_segments.iter().filter(|(_, local)| local.can_grow) {
+            gaps.extend(
+                (0..segment.index).map(|index| segment.with_index(index)).filter(is_incomplete),
+            );
+        }
+        self.progress.send_modify(|it| it.gap_timestamp = gaps.last().map(|gap| gap.timestamp));
+        for (segment, info) in segments {
+            if self.uploads.get(segment).is_some_and(|upload| upload.is_finished)
+                && is_incomplete(segment)
+                && !gaps.contains(segment)
+            {
+                self.client.seal_file(&segment.format_replica_name(), info.state.length).await?;
+            }
+        }
         Ok(())
+    }
+
+    /// Fails once the log is abandoned, since a segment without a writer has then not ended.
+    async fn measure_segments(
+        &self,
+        is_selected: impl Fn(&Segment) -> bool + Send + 'static,
+    ) -> Result<BTreeMap<Segment, LocalSegment>> {
+        let store = self.store.clone();
+        let segments = run_blocking(move || store.measure_segments(is_selected)).await?;
+        let reason = self.store.get_abandonment_reason();
+        reason.map_or(Ok(segments), |reason| Err(FileError::Unavailable(reason).into()))
     }
 
     /// Never returns.
@@ -200,6 +256,8 @@ impl ChangeLogUploader {
             }
             if let Ok(segments) = listing.await.expect("a listing does not panic") {
                 self.rewind_lost_uploads(&expected_uploads, &segments);
+                // The next listing repeats it.
+                _ = self.seal_incomplete_segments(&segments).await;
             }
         }
     }
@@ -213,7 +271,9 @@ impl ChangeLogUploader {
         for (segment, expected) in expected_uploads {
             let info = segments.get(segment).copied().unwrap_or_default();
             if !self.store.directory.join(segment.get_path()).exists() {
-                self.uploads.remove(segment);
+                if !segments.contains_key(segment) || info.state.is_deleted() {
+                    self.uploads.remove(segment);
+                }
             } else if !info.state.is_deleted() && info.readable_length < expected.durable_length {
                 let upload =
                     SegmentUpload { durable_length: info.readable_length, is_finished: false };
@@ -238,9 +298,9 @@ impl ChangeLogUploader {
 
     /// Returns whether everything that the segments had at the call is durable.
     async fn upload_segments(&mut self) -> Result<bool> {
-        let (store, uploads) = (self.store.clone(), self.uploads.clone());
+        let uploads = self.uploads.clone();
         let is_unfinished = move |it: &Segment| uploads.get(it).is_none_or(|it| !it.is_finished);
-        let segments = run_blocking(move || store.measure_segments(is_unfinished)).await?;
+        let segments = self.measure_segments(is_unfinished).await?;
         let mut is_complete = true;
         // The newest is first, so that no reader follows a link to a segment that the log lacks.
         for (segment, local) in segments.into_iter().rev() {

@@ -8,8 +8,10 @@ use std::sync::Arc;
 
 use super::*;
 
-/// Appends to one segment. Dropping it ends the log, and it must be dropped after an error.
+/// Appends to one segment. Dropping it ends the log, and it must be dropped after an error. An error of its disk
+/// [abandons](SnapshotStore::abandon_change_log) the log instead.
 pub struct ChangeLogWriter {
+    store: SnapshotStore,
     segment: Segment,
     path: PathBuf,
     file: File,
@@ -39,8 +41,9 @@ impl SnapshotStore {
         let (length, file) = open().describe_path("open", &path)?;
         self.end_paused_changes()?;
         let (buffer, table_indexes, staged_parts) = Default::default();
+        let store = self.clone();
         let mut writer =
-            ChangeLogWriter { segment, path, file, buffer, table_indexes, staged_parts };
+            ChangeLogWriter { store, segment, path, file, buffer, table_indexes, staged_parts };
         if length == 0 {
             writer.append_record(&Record::Epoch(epoch))?;
             writer.write_buffer()?;
@@ -68,7 +71,7 @@ impl ChangeLogWriter {
             lengths.push(encoded.len());
             file.write_all(&encoded)
         };
-        stage().map_err(|error| to_error(&self.segment, error))
+        stage().map_err(|error| self.abandon_log(error))
     }
 
     /// Forgets the staged parts, because their transaction will be received again.
@@ -78,13 +81,12 @@ impl ChangeLogWriter {
 
     /// Appends the staged parts and `transaction`, unless that has no change.
     pub fn append_transaction(&mut self, transaction: &LoggedTransaction) -> Result<()> {
-        let (segment, &LoggedTransaction { timestamp, time_error, .. }) =
-            (self.segment.clone(), transaction);
+        let &LoggedTransaction { timestamp, time_error, .. } = transaction;
         if let Some((mut file, lengths)) = self.staged_parts.take() {
-            file.rewind().map_err(|error| to_error(&segment, error))?;
+            file.rewind().map_err(|error| self.abandon_log(error))?;
             for length in lengths {
                 let mut part = vec![0; length];
-                file.read_exact(&mut part).map_err(|error| to_error(&segment, error))?;
+                file.read_exact(&mut part).map_err(|error| self.abandon_log(error))?;
                 let changes = part.into();
                 self.append_record(&Record::Transaction { timestamp, time_error, changes })?;
                 self.write_buffer()?;
@@ -128,7 +130,7 @@ impl ChangeLogWriter {
     pub fn link_to(mut self, next: &Self) -> Result<()> {
         self.append_record(&Record::NextSegment(next.segment.timestamp))?;
         self.write_buffer()?;
-        self.file.sync_all().map_err(|error| to_error(&self.segment, error))
+        self.file.sync_all().map_err(|error| self.abandon_log(error))
     }
 
     /// Flushes the segment to disk, and keeps its readers waiting for another writer. Returns the
@@ -141,7 +143,7 @@ impl ChangeLogWriter {
             File::create(marker_path)?;
             File::open(self.path.with_file_name(""))?.sync_all()
         };
-        flush().map(|()| self.segment.clone()).map_err(|error| to_error(&self.segment, error))
+        flush().map(|()| self.segment.clone()).map_err(|error| self.abandon_log(error))
     }
 
     /// Also appends a record for each new table.
@@ -181,8 +183,14 @@ impl ChangeLogWriter {
         if self.file.metadata().is_ok_and(|metadata| metadata.nlink() == 0) {
             return Err(to_error(&self.segment, "it has been deleted"));
         }
-        self.file.write_all(&self.buffer).map_err(|error| to_error(&self.segment, error))?;
+        self.file.write_all(&self.buffer).map_err(|error| self.abandon_log(error))?;
         self.buffer.clear();
         Ok(())
+    }
+
+    fn abandon_log(&self, cause: io::Error) -> DatabaseError {
+        let error = to_error(&self.segment, cause);
+        self.store.abandon_change_log(&error);
+        error
     }
 }

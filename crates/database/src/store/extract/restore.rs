@@ -16,7 +16,7 @@ use crate::error::{DatabaseError, Result, SqlContext};
 use crate::store::STORES_DIRECTORY;
 use crate::{
     Connector, Programs, SEARCH_PATH_STATEMENT, Server, ServerSpec, SnapshotDescription,
-    SnapshotStore, find_programs, initialize_cluster,
+    SnapshotStore, find_programs, initialize_cluster, vacuum_database,
 };
 
 const SETTINGS: [(&str, &str); 7] = [
@@ -29,13 +29,6 @@ const SETTINGS: [(&str, &str); 7] = [
     ("wal_recycle", "off"),
 ];
 const COPY_CHUNK_BYTES: usize = 1 << 20;
-/// As in every snapshot, rows are frozen, and no plan assumes that a table stays empty.
-const VACUUM_STATEMENTS: [&str; 3] = [
-    "VACUUM (FREEZE, ANALYZE)",
-    "UPDATE pg_class SET reltuples = -1 WHERE relkind = 'r' AND reltuples = 0 AND oid >= 16384 \
-     AND current_setting('server_version_num')::int >= 140000",
-    "VACUUM (FREEZE) pg_class",
-];
 
 impl SnapshotStore {
     /// Adds `extract` to this store as a snapshot and its change log. `config` names PostgreSQL's programs,
@@ -159,6 +152,10 @@ impl DatabaseExtract {
         // A foreign key can refer to an omitted table, and the rows already have the triggers' effects.
         let script = format!("SET session_replication_role = replica; {SEARCH_PATH_STATEMENT}");
         client.batch_execute(&script).await.describe_sql("disable the triggers")?;
+        let row = client.query_one(include_str!("unvalidated_constraints.sql"), &[]).await;
+        let scripts = row.describe_sql("list the constraints that are NOT VALID")?;
+        let result = client.batch_execute(scripts.get("drop_script")).await;
+        result.describe_sql("drop the constraints that are NOT VALID")?;
         for TableRows { quoted_name, column_list, rows } in &self.tables {
             let load = async {
                 // An extension fills its own tables as it is created.
@@ -172,11 +169,10 @@ impl DatabaseExtract {
             };
             load.await.describe_sql(format_args!("restore the rows of {quoted_name}"))?;
         }
+        let result = client.batch_execute(scripts.get("create_script")).await;
+        result.describe_sql("restore the constraints that are NOT VALID")?;
         let result = client.batch_execute(&self.final_script).await;
         result.describe_sql("restore the sequences and materialized views")?;
-        for statement in VACUUM_STATEMENTS {
-            client.batch_execute(statement).await.describe_sql("vacuum the restored database")?;
-        }
-        Ok(())
+        vacuum_database(&[client]).await
     }
 }

@@ -182,11 +182,11 @@ pub async fn register_snapshot(
     let generation = snapshot.to_generation(get_database_config(admin)?.snapshot.address.clone());
     let uploader = SnapshotUploader::new(&admin.log);
     let upload = async {
-        uploader.upload_snapshot(snapshot).await?;
+        // A reader that finds the snapshot in the log stops waiting for earlier segments.
         while let Err(error) = store.flush_change_log().await {
             wait_for_retry(snapshot, &error).await;
         }
-        anyhow::Ok(())
+        anyhow::Ok(uploader.upload_snapshot(snapshot).await?)
     };
     let register = async {
         tokio::select! {

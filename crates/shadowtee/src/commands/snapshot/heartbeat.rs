@@ -21,6 +21,7 @@ const HOSTNAME_PATH: &str = "/proc/sys/kernel/hostname";
 pub enum ProblemKind {
     Scheduling,
     Divergence,
+    Stall,
     ChangeLogUpload,
     SnapshotUpload,
     FormerSlot,

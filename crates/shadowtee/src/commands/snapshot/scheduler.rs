@@ -1,11 +1,14 @@
 //! Cuts the active snapshot node's generations when they are due.
 
 use std::convert::Infallible;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use shadowtee_capture::Fingerprint;
 use shadowtee_config::DatabaseConfig;
-use shadowtee_snapshot::{CutReason, Generator, LossDetector, ScheduleInput, find_cut_reason};
+use shadowtee_snapshot::{
+    CutReason, Generator, LossDetector, Progress, ScheduleInput, find_cut_reason,
+};
 
 use super::create::{get_database_config, register_snapshot, wait_for_replacement};
 use super::heartbeat::ProblemKind;
@@ -22,7 +25,7 @@ pub(super) async fn run_scheduler(
         term,
         lacks_change_log: generator.has_diverged().then_some(true),
         generator,
-        failed_at: None,
+        failed_cut: None,
         reloaded_at: None,
         loss_detector: LossDetector::new(term.store.clone(), config.clone()),
     };
@@ -31,10 +34,15 @@ pub(super) async fn run_scheduler(
     loop {
         let problem = scheduler.run_step().await.err().map(|error| format!("{error:#}"));
         // A failed cut stays the problem while its retry waits.
-        if problem.is_some() || scheduler.failed_at.is_none() {
+        if problem.is_some() || scheduler.failed_cut.is_none() {
             problems.set_problem(ProblemKind::Scheduling, problem);
         }
     }
+}
+
+struct FailedCut {
+    fingerprint: Fingerprint,
+    retry_at: Instant,
 }
 
 struct Scheduler<'a> {
@@ -43,7 +51,7 @@ struct Scheduler<'a> {
     /// Whether no generation has the follower's change log, after a start or a failed cut. It is
     /// unknown until the first step has listed the generations.
     lacks_change_log: Option<bool>,
-    failed_at: Option<Instant>,
+    failed_cut: Option<FailedCut>,
     /// When the last cut that a divergence caused has ended.
     reloaded_at: Option<Instant>,
     loss_detector: LossDetector,
@@ -66,15 +74,19 @@ impl Scheduler<'_> {
             self.generator.discard_if_replaced(fingerprint).await;
         }
         let config = &get_database_config(admin)?.snapshot;
-        let retry_interval = config.get_min_interval().min(MAX_RETRY_INTERVAL);
         let is_requested = self.term.store.is_cut_requested();
-        let is_resting =
-            self.failed_at.is_some_and(|failed_at| failed_at.elapsed() < retry_interval);
-        self.report_divergence(status.is_capture_enabled);
+        // A new key or policy may have removed the cause.
+        let is_resting = self.failed_cut.as_ref().is_some_and(|cut| {
+            Instant::now() < cut.retry_at
+                && status.fingerprint.is_none_or(|it| it == cut.fingerprint)
+        });
+        self.report_problems(status.is_capture_enabled);
         // The previous process can have stopped between a cut and its registration.
         let lacks_change_log = *(self.lacks_change_log)
             .get_or_insert_with(|| self.generator.is_missing_from(&generations));
-        if !is_requested && (!status.is_capture_enabled || is_resting) {
+        // An upgrade disables capturing, and enables it once `status` has no problem.
+        let is_paused = !status.is_capture_enabled && !self.generator.has_diverged_at_start();
+        if !is_requested && (is_paused || is_resting) {
             return Ok(());
         }
         let workers = status.workers.iter().filter(|worker| worker.is_alive);
@@ -100,18 +112,22 @@ impl Scheduler<'_> {
                 .filter(|newest| self.loss_detector.is_lost(newest))
                 .map(|newest| newest.id),
         };
-        self.failed_at = None;
+        self.failed_cut = None;
         let Some(reason) = find_cut_reason(config, &input) else { return Ok(()) };
         tracing::info!("cutting a generation, because {reason}");
-        let result = self.cut_generation().await;
-        self.failed_at = result.is_err().then(Instant::now);
+        self.term.has_started_cut.set(true);
+        let progress = Progress::default();
+        let result = self.cut_generation(&progress).await;
+        let max_delay = if progress.has_read_rows() { Duration::MAX } else { MAX_RETRY_INTERVAL };
+        let retry_at = Instant::now() + config.get_min_interval().min(max_delay);
+        self.failed_cut = result.is_err().then_some(FailedCut { fingerprint, retry_at });
         self.lacks_change_log = Some(
             (lacks_change_log || input.has_diverged || input.has_new_schema) && result.is_err(),
         );
         if reason == CutReason::Divergence {
             self.reloaded_at = Some(Instant::now());
         }
-        self.report_divergence(status.is_capture_enabled);
+        self.report_problems(status.is_capture_enabled);
         if is_requested {
             self.term
                 .store
@@ -120,20 +136,29 @@ impl Scheduler<'_> {
         result.context("cannot cut a generation")
     }
 
-    fn report_divergence(&self, is_capture_enabled: bool) {
-        let cause = self.generator.describe_divergence().filter(|_| is_capture_enabled);
-        let problem = cause.map(|cause| {
+    fn report_problems(&self, is_capture_enabled: bool) {
+        let problems = &self.term.heartbeats.problems;
+        let remedy = match is_capture_enabled || self.generator.has_diverged_at_start() {
+            true => "",
+            false => ". Run `snapshot create` before `apply --enable`",
+        };
+        let problem = self.generator.describe_divergence().map(|cause| {
             format!(
                 "the change log has ended, so requests lack production's state until the next \
-                 generation: {cause}"
+                 generation: {cause}{remedy}"
             )
         });
-        self.term.heartbeats.problems.set_problem(ProblemKind::Divergence, problem);
+        problems.set_problem(ProblemKind::Divergence, problem);
+        let problem = self.generator.describe_stall().map(|cause| {
+            format!("the change log waits for production's changes, and production retains its WAL: {cause}")
+        });
+        problems.set_problem(ProblemKind::Stall, problem);
     }
 
-    async fn cut_generation(&mut self) -> anyhow::Result<()> {
+    async fn cut_generation(&mut self, progress: &Progress) -> anyhow::Result<()> {
         let snapshot = loop {
-            let builder = self.term.create_builder().await?;
+            let mut builder = self.term.create_builder().await?;
+            builder.progress = progress.clone();
             let replacement = wait_for_replacement(self.term.admin, builder.masker.fingerprint());
             self.generator.replace_builder(builder).await;
             tokio::select! {

@@ -1,7 +1,8 @@
 //! `shadowtee snapshot serve`
 
+use std::cell::Cell;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use shadowtee_config::DatabaseConfig;
 use shadowtee_database::{ChangeLogUploader, SnapshotStore, SnapshotUploader};
@@ -23,7 +24,9 @@ pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const UPLOAD_PROBLEM_DELAY: Duration = Duration::from_secs(5);
 /// What a stopping node has not uploaded in this time is uploaded at its next start.
 const FINAL_UPLOAD_TIMEOUT: Duration = Duration::from_secs(3);
-/// After a failed cut, production gets this much rest, or `min_interval` if that is shorter.
+/// A follower that has failed twice within `min_interval` is rebuilt after this time.
+const REBUILD_DELAY: Duration = Duration::from_secs(10);
+/// A failed cut that has read no rows is repeated after this time, or `min_interval` if that is shorter.
 pub(super) const MAX_RETRY_INTERVAL: Duration = Duration::from_mins(1);
 
 pub async fn serve_snapshots(admin: &Admin, heartbeats: &Heartbeats) -> anyhow::Result<()> {
@@ -49,6 +52,7 @@ pub async fn serve_snapshots(admin: &Admin, heartbeats: &Heartbeats) -> anyhow::
     let remover = SnapshotUploader::new(&admin.log);
     tokio::spawn(delete_removed_generations(admin.controller.clone(), store.clone(), remover));
     heartbeats.apply_for_assignment(&admin.config.cluster.data_directory)?;
+    let mut next_rebuild_at = Instant::now();
     loop {
         let mut standby = Standby::default();
         let assignment = Box::pin(wait_for_assignment(admin, &store, heartbeats, &mut standby));
@@ -56,11 +60,25 @@ pub async fn serve_snapshots(admin: &Admin, heartbeats: &Heartbeats) -> anyhow::
         tracing::info!("this snapshot node is active, with epoch {epoch}");
         let mut store = store.clone();
         let uploader = ChangeLogUploader::attach(&mut store, &admin.log, epoch);
-        Box::pin(Term { admin, store, heartbeats }.serve(uploader, standby, &stop)).await?;
+        let term = Term { admin, store, heartbeats, has_started_cut: Cell::default() };
+        Box::pin(term.serve(uploader, standby, &stop)).await?;
         if stop.is_cancelled() {
             return Ok(());
         }
-        tracing::warn!("another snapshot node has taken over from epoch {epoch}");
+        if let Some(reason) = term.store.get_abandonment_reason() {
+            let problem =
+                format!("the change log waits until the follower is rebuilt, because {reason}");
+            heartbeats.problems.set_problem(ProblemKind::Divergence, None);
+            heartbeats.problems.set_problem(ProblemKind::Stall, Some(problem));
+            // The failure may recur in each term, and a cut may read production's tables.
+            if !term.has_started_cut.get() {
+                next_rebuild_at = next_rebuild_at.min(Instant::now() + REBUILD_DELAY);
+            }
+            stop.run_until_cancelled(tokio::time::sleep_until(next_rebuild_at.into())).await;
+            next_rebuild_at = Instant::now() + config.snapshot.get_min_interval();
+        } else {
+            tracing::warn!("another snapshot node has taken over from epoch {epoch}");
+        }
         heartbeats.resign(epoch);
     }
 }
@@ -70,10 +88,11 @@ pub(super) struct Term<'a> {
     pub admin: &'a Admin,
     pub store: SnapshotStore,
     pub heartbeats: &'a Heartbeats,
+    pub has_started_cut: Cell<bool>,
 }
 
 impl Term<'_> {
-    /// Returns once `stop` is cancelled, or another node has taken over.
+    /// Returns once `stop` is cancelled, another node has taken over, or the change log is abandoned.
     async fn serve(
         &self,
         mut uploader: ChangeLogUploader,
@@ -90,6 +109,7 @@ impl Term<'_> {
             tokio::select! {
                 () = heartbeats.wait_for_replacement(store.epoch()) => {}
                 () = store.wait_until_fenced() => {}
+                () = store.wait_until_abandoned() => {}
             }
         });
         let compare = self.retry(async || Ok(uploader.discard_stale_segments().await?));
@@ -105,6 +125,11 @@ impl Term<'_> {
             upkeep_tasks.spawn(uploader.run_uploads());
             self.start_upkeep(config, &mut upkeep_tasks);
             end.run_until_cancelled(Box::pin(run_scheduler(self, &mut generator, config))).await;
+        }
+        if self.store.get_abandonment_reason().is_some() {
+            upkeep_tasks.shutdown().await;
+            generator.delete_followers().await;
+            return Ok(());
         }
         if replaced.is_cancelled() {
             upkeep_tasks.shutdown().await;
@@ -187,6 +212,7 @@ impl Term<'_> {
                     match Generator::take_over(builder, standby, generation.as_ref(), stop).await {
                         Ok(generator) => return Ok(Some(generator)),
                         Err(SnapshotError::Cancelled) => break,
+                        Err(_) if self.store.get_abandonment_reason().is_some() => break,
                         Err(error @ SnapshotError::Refused(_)) => return Err(error.into()),
                         Err(error) => error.into(),
                     }

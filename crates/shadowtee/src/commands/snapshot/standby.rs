@@ -60,7 +60,7 @@ async fn follow_active_node(
     }
     // The new key may not be on this host yet.
     if let Some(settings) = admin.controller.get_settings().await? {
-        standby.discard_if_replaced(settings.policy.fingerprint).await;
+        standby.discard_if_replaced(store, settings.policy.fingerprint).await?;
     }
     let builder = create_builder(admin, store).await?;
     let generation = find_newest_generation(admin, builder.masker.fingerprint()).await?;
@@ -68,5 +68,5 @@ async fn follow_active_node(
     while !standby.apply_changes(&builder, generation.as_ref()).await? && Instant::now() < deadline
     {
     }
-    Ok(())
+    standby.find_problem().map_or(Ok(()), |problem| anyhow::bail!("{problem}"))
 }

@@ -6,19 +6,24 @@ use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::path::Path;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
 use shadowtee_config::{Config, DatabaseConfig};
 use shadowtee_database::SnapshotStore;
-use shadowtee_log::{SpanStore, StoreUse};
+use shadowtee_log::{LogClient, SpanStore, StoreUse};
 use shadowtee_logging::{print_diagnostic, print_status};
+use shadowtee_rpc::{Role, Transport};
 
 use self::entries::{SUBDIRECTORIES, remove_own_entries};
 use super::doctor::find_listening_address;
 use super::options::ConfigOption;
 use super::output::{print_json, print_table};
+
+/// Log nodes that do not answer within this time are taken to be stopped.
+const LOG_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Removes this host's captures, verdicts, snapshots, overlays and replication slot, and lists what it removed.
 ///
@@ -58,6 +63,13 @@ fn open_directory(path: &Path) -> anyhow::Result<File> {
 async fn find_slots(config: &Config, removes: bool) -> anyhow::Result<Vec<String>> {
     let (store, mut names) = (SnapshotStore::new(config), Vec::new());
     let section = &config.database.clone().unwrap_or_default();
+    if store.has_served() && is_continued_elsewhere(config, &store).await {
+        print_diagnostic!(
+            "Production's replication slots are left alone, because a snapshot node on another host \
+             has taken them over. `teardown` on that host drops them."
+        );
+        return Ok(names);
+    }
     for database in shadowtee_snapshot::list_source_servers(section).iter().flatten() {
         let store = store.for_database(database.name.as_deref());
         if store.may_have_slot() {
@@ -69,6 +81,18 @@ async fn find_slots(config: &Config, removes: bool) -> anyhow::Result<Vec<String
         result.context("nothing is removed from this host")?;
     }
     Ok(names)
+}
+
+/// Whether the log nodes answer, and show that another host has written the change log since this one.
+async fn is_continued_elsewhere(config: &Config, store: &SnapshotStore) -> bool {
+    let addresses = config.log_nodes.values().map(|node| node.address.as_str());
+    let transport = Transport::new(Role::Admin, config.cluster.credentials_directory.as_deref());
+    let (Ok(transport), Some(_)) = (transport, find_listening_address(addresses).await) else {
+        return false;
+    };
+    let log = LogClient::new(&transport, config);
+    let result = tokio::time::timeout(LOG_TIMEOUT, store.is_continued_elsewhere(&log)).await;
+    matches!(result, Ok(Ok(true)))
 }
 
 async fn find_slot(

@@ -78,7 +78,7 @@ impl DatabaseStream {
             SchemaDefinition::read(&self.builder, &view, &tables.schema, &self.programs).await?;
         let mut new = NewSchema { view, tables, definition };
         let has_changed = Box::pin(self.apply_schema(&mut new, &mut history)).await?;
-        self.schema_checked_at = Instant::now();
+        (self.schema_checked_at, self.is_unverified) = (Instant::now(), false);
         self.finish_migration(&new.tables, history, conflict.filter(|_| !has_changed))
     }
 
@@ -100,7 +100,7 @@ impl DatabaseStream {
             (history, Some(tables.compute_layout_digest()));
         self.load_tables(tables)?;
         self.needs_migration = false;
-        self.applier.log_context(self.state.encode());
+        self.log_context();
         Ok(())
     }
 
@@ -132,7 +132,10 @@ impl DatabaseStream {
             // An index can take hours to build, and an open snapshot holds back production's vacuum.
             new.view.client.batch_execute("COMMIT").await.describe_sql("end a transaction")?;
             self.remove_partition_rows(&migration).await?;
-            self.target.execute_migration(&script).await.map_err(to_divergence)?;
+            self.target.execute_migration(&script).await.map_err(|error| match error {
+                SnapshotError::Diverged(reason) => to_divergence(reason),
+                error => error,
+            })?;
             self.applier.log_migration(&script);
             history
                 .ignored_names
@@ -374,8 +377,9 @@ impl DatabaseStream {
     async fn list_deletions(&self, table: &TableDigest) -> Result<Vec<LoggedChange>> {
         let query =
             format!("SELECT * FROM {} LIMIT {}", table.quote_name(), MAX_REMOVED_ROW_COUNT + 1);
-        let messages = self.target.connect().await?.simple_query(&query).await;
-        let messages = messages.describe_sql("read a partition").map_err(to_divergence)?;
+        let client = self.target.connect().await.map_err(SnapshotError::from_connection)?;
+        let messages = client.simple_query(&query).await;
+        let messages = messages.map_err(|error| SnapshotError::from_statement(error.into()))?;
         let (mut schema, mut changes) = (None, Vec::new());
         for message in &messages {
             let SimpleQueryMessage::Row(row) = message else { continue };

@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use shadowtee_capture::Timestamp;
 use shadowtee_database::replication::{Lsn, ReplicationConnection};
 use shadowtee_database::{
-    ChangeLogDescription, ChangeLogWriter, Programs, SqlContext, list_triggers,
+    ChangeLogDescription, ChangeLogWriter, DatabaseError, Programs, SqlContext, list_triggers,
 };
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
@@ -31,11 +32,11 @@ use super::{slot, slot_records};
 use crate::build::{SourceView, Target, TargetDatabase, select_tables};
 use crate::error::{Result, SnapshotError};
 use crate::schema::{DatabaseSchema, Table};
-use crate::{SnapshotBuilder, Source};
+use crate::{SnapshotBuilder, Source, list_follow_problems};
 
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(1);
-/// For how long the stream may fail at one position while production accepts connections. Production
-/// takes up to 10 s to release the slot of a broken connection.
+/// A stream that has failed at one position for this long is reported, and checked for a permanent cause.
+/// Production takes up to 10 s to release the slot of a broken connection.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Creates the slot of the database of `builder`, and copies its tables into `target`.
@@ -73,8 +74,19 @@ pub(super) async fn load_database(
         objects: Some(definitions.objects),
         layout_digest: Some(tables.compute_layout_digest()),
         history: SchemaHistory::default(),
+        slot_records: Vec::new(),
     };
     Ok((state, tables))
+}
+
+/// A series of failures of the stream between which nothing was applied.
+struct Stall {
+    /// What had been applied.
+    progress: (Lsn, Timestamp),
+    started_at: Instant,
+    last_error: String,
+    /// When the cause was last checked, or else `started_at`.
+    checked_at: Instant,
 }
 
 pub(super) struct DatabaseStream {
@@ -90,8 +102,9 @@ pub(super) struct DatabaseStream {
     session: Option<Session>,
     /// Whether the current outage has been logged.
     is_disconnected: bool,
-    /// What had been applied when the stream last failed, and since when it fails there.
-    stall: Option<((Lsn, Timestamp), Instant)>,
+    stall: Option<Stall>,
+    /// Whether another process has saved its state, and no schema check has passed since.
+    is_unverified: bool,
     schema_checked_at: Instant,
     /// Runs beside the stream, which a large schema would hold up.
     schema_check: Option<JoinHandle<Result<Definitions>>>,
@@ -125,6 +138,7 @@ impl DatabaseStream {
             session: None,
             is_disconnected: false,
             stall: None,
+            is_unverified: false,
             schema_checked_at: Instant::now(),
             schema_check: None,
             divergence: None,
@@ -155,10 +169,41 @@ impl DatabaseStream {
         log: Option<ChangeLogWriter>,
     ) -> Result<Self> {
         let mut stream = Self::new(builder, state, tables, target, log)?;
-        stream.applier.log_context(stream.state.encode());
+        stream.log_context();
+        stream.is_unverified = true;
         // The schema or the release may have changed meanwhile.
         stream.schema_check = Some(tokio::spawn(stream.read_definitions()));
         Ok(stream)
+    }
+
+    /// Returns what a successor needs besides the applied position.
+    fn encode_context(&mut self) -> Bytes {
+        self.state.slot_records = slot_records::list_records(&self.builder.store);
+        self.state.encode()
+    }
+
+    /// The log must have been waited for.
+    fn log_context(&mut self) {
+        let context = self.encode_context();
+        self.applier.log_context(context);
+    }
+
+    pub(super) fn is_unverified(&self) -> bool {
+        self.is_unverified
+    }
+
+    /// Returns the last error of a stream that has applied nothing for `STALL_TIMEOUT`.
+    pub(super) fn describe_stall(&self) -> Option<String> {
+        let stall = self.stall.as_ref().filter(|it| it.progress == self.get_progress())?;
+        (stall.started_at.elapsed() > STALL_TIMEOUT).then(|| self.add_name(&stall.last_error))
+    }
+
+    fn get_progress(&self) -> (Lsn, Timestamp) {
+        (self.applier.applied.position, self.applier.complete_through)
+    }
+
+    fn add_name(&self, reason: &str) -> String {
+        self.get_name().map(|name| format!("in {name}, ")).unwrap_or_default() + reason
     }
 
     pub(super) fn get_name(&self) -> Option<String> {
@@ -185,17 +230,29 @@ impl DatabaseStream {
         self.divergence.clone().map_or(Ok(()), |reason| Err(SnapshotError::Diverged(reason)))
     }
 
-    /// Ends the log if `result` is a divergence.
+    /// Decides what `result` means for the log. A divergence ends it. After a failure of the follower itself, the
+    /// next epoch continues it. Any other error is retried.
     pub(super) fn record_divergence<T>(&mut self, result: Result<T>) -> Result<T> {
-        if let (Err(SnapshotError::Diverged(reason)), None) = (&result, &self.divergence) {
-            let prefix = self.get_name().map(|name| format!("in {name}, ")).unwrap_or_default();
-            self.divergence = Some(prefix + reason);
-            self.applier.end_log();
-        }
+        let reason = match &result {
+            _ if self.divergence.is_some() => return result,
+            Err(SnapshotError::Diverged(reason)) => self.add_name(reason),
+            Err(SnapshotError::FollowerFailed(cause)) => {
+                let reason = self.add_name(&format!("its server has failed: {cause}"));
+                if self.applier.has_log() {
+                    self.builder
+                        .store
+                        .abandon_change_log(format_args!("the follower is lost: {reason}"));
+                }
+                reason
+            }
+            _ => return result,
+        };
+        self.divergence = Some(reason);
+        self.applier.end_log();
         result
     }
 
-    /// Applies changes until `stop` is cancelled, and reconnects meanwhile. Only a divergence is an error.
+    /// Applies changes until `stop` is cancelled, and reconnects meanwhile. Only the follower's loss is an error.
     pub(super) async fn follow(&mut self, stop: &CancellationToken) -> Result<()> {
         self.check_divergence()?;
         loop {
@@ -204,8 +261,8 @@ impl DatabaseStream {
                 Err(error) => Err(self.check_stall(error).await),
             };
             match result {
-                Ok(()) | Err(SnapshotError::Diverged(_)) => {
-                    self.is_disconnected = false;
+                Ok(()) | Err(SnapshotError::Diverged(_) | SnapshotError::FollowerFailed(_)) => {
+                    (self.is_disconnected, self.stall) = (false, None);
                     return self.record_divergence(result);
                 }
                 Err(_) if self.is_disconnected => {}
@@ -218,25 +275,34 @@ impl DatabaseStream {
         }
     }
 
-    /// Returns `error`, or a divergence if reconnecting does not get past it.
+    /// Returns `error`, or a divergence if production cannot decode a change or no longer meets a precondition.
     async fn check_stall(&mut self, error: SnapshotError) -> SnapshotError {
-        // An outage of production or of the cluster ends by itself.
-        if !matches!(
-            error,
-            SnapshotError::Database(_) | SnapshotError::Connect { .. } | SnapshotError::Refused(_)
-        ) || self.source.connect().await.is_err()
+        // An outage of the cluster has problems of its own in `status`.
+        if error.is_follower_lost()
+            || matches!(error, SnapshotError::UnconfirmedPolicy | SnapshotError::Clock(_))
         {
             self.stall = None;
             return error;
         }
-        let progress = (self.applier.applied.position, self.applier.complete_through);
-        self.stall.take_if(|stall| stall.0 != progress);
-        match self.stall.get_or_insert((progress, Instant::now())).1.elapsed() > STALL_TIMEOUT {
-            true => {
-                SnapshotError::Diverged(format!("it has failed for {STALL_TIMEOUT:?}: {error}"))
-            }
-            false => error,
+        let (progress, now) = (self.get_progress(), Instant::now());
+        self.stall.take_if(|stall| stall.progress != progress);
+        let stall = Stall { progress, started_at: now, checked_at: now, last_error: String::new() };
+        let stall = self.stall.get_or_insert(stall);
+        stall.last_error = error.to_string();
+        if now - stall.checked_at <= STALL_TIMEOUT {
+            return error;
         }
+        stall.checked_at = now;
+        let problem = match error {
+            SnapshotError::Database(DatabaseError::Decoding(_)) => Some(error.to_string()),
+            _ => {
+                let problems = list_follow_problems(&self.builder.config, &self.builder.masker);
+                problems.await.unwrap_or_default().into_iter().next()
+            }
+        };
+        problem.map_or(error, |problem| {
+            SnapshotError::Diverged(format!("it has failed for {STALL_TIMEOUT:?}: {problem}"))
+        })
     }
 
     async fn apply_changes(&mut self, stop: &StopCondition<'_>) -> Result<()> {
@@ -284,7 +350,7 @@ impl DatabaseStream {
         applied.position = applied.position.min(end.ok_or_else(create_restore_error)?);
         *followed = identity;
         self.applier.wait_for_log().await;
-        self.applier.log_context(self.state.encode());
+        self.log_context();
         Ok(())
     }
 
@@ -300,9 +366,7 @@ impl DatabaseStream {
         let confirmed_position = slot::read_confirmed_position(&client, slot_name).await?;
         // The server would skip what somebody else has consumed.
         let Some(confirmed_position) = confirmed_position.filter(|&it| it <= position) else {
-            return Err(SnapshotError::Diverged(format!(
-                "the replication slot {slot_name} is lost"
-            )));
+            return Err(slot::create_loss_error(slot_name));
         };
         let last_commit = self.applier.applied.last_commit;
         let start = if last_commit.is_some() { confirmed_position } else { position };
@@ -340,7 +404,8 @@ impl DatabaseStream {
     /// Continues the log in the segment of the generation at `timestamp`, which has all that is applied.
     pub(super) fn start_segment(&mut self, timestamp: Timestamp) -> Result<()> {
         self.state.history.is_generation_outdated = false;
-        self.applier.start_segment(&self.builder.store, timestamp, self.state.encode())
+        let context = self.encode_context();
+        self.applier.start_segment(&self.builder.store, timestamp, context)
     }
 
     pub(super) async fn disconnect(&mut self) -> Result<()> {

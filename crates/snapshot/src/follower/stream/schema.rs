@@ -154,9 +154,10 @@ impl DatabaseStream {
             self.migrate_schema(None).await?;
             return Ok(false);
         }
+        self.is_unverified = false;
         if self.state.objects.is_none() {
             self.state.objects = Some(objects);
-            self.applier.log_context(self.state.encode());
+            self.log_context();
         }
         if file_nodes == self.state.file_nodes {
             return Ok(true);
@@ -185,7 +186,7 @@ impl DatabaseStream {
             .truncated_tables
             .retain(|oid| current_nodes.get(oid) != file_nodes.get(oid));
         self.state.file_nodes = file_nodes;
-        self.applier.log_context(self.state.encode());
+        self.log_context();
         Ok(true)
     }
 }

@@ -1,0 +1,11 @@
+# A migration that was rolled back and applied again kept its first values (RUNBOOK-7)
+
+- **Found by:** a tester (a model), on the operator's tools.
+- **Symptom:** Every later generation had the discount 30 where production had 0.
+- **Cause:** The catalog is newer than the stream, and fields are matched by name.
+- **Fix:** A dropped column keeps its number. So a new column whose number leaves a gap after the columns that the follower has seen makes it diverge. The
+  column's `xmin` was rejected as evidence, since `SET NOT NULL` after a backfill changes it.
+- **Still true:** A table that is created, filled, dropped and created again within one transaction is not noticed.
+- **Tests:** `runbook/redone_migration_keeps_old_values.py`, `only_a_column_that_follows_an_unseen_one_ends_the_log`.
+- **Cost:** One needless reload if the unseen column had another name and no write, or if an earlier release's follower gains a column in a table whose last
+  column was dropped.
