@@ -90,7 +90,7 @@ impl Supervisor {
         let _buffer_share = self.host.register_partition();
         let mut plan = self.plan.clone();
         let result = tokio::select! {
-            result = self.replay_with_retries(assignment) => Some(result),
+            result = self.replay_until_revoked(assignment) => Some(result),
             () = async { while plan.changed().await.is_ok() {} } => None,
         };
         log_counters();
@@ -111,6 +111,18 @@ impl Supervisor {
             status.generations.clear();
             status.is_over_quota = false;
         });
+    }
+
+    /// A fenced partition has moved, which is no failure. The controller revokes it, also if the move was
+    /// interrupted.
+    async fn replay_until_revoked(&self, assignment: Assignment) -> Result<(), ReplayError> {
+        let result = self.replay_with_retries(assignment).await;
+        if let Err(error @ ReplayError::Fenced { .. }) = &result {
+            tracing::info!("{error}");
+            self.status.send_modify(|status| status.phase = PartitionPhase::Starting);
+            std::future::pending::<()>().await;
+        }
+        result
     }
 
     async fn replay_with_retries(&self, assignment: Assignment) -> Result<(), ReplayError> {

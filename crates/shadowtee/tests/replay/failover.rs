@@ -62,6 +62,8 @@ fn sessions_keep_their_state_across_a_crash_a_join_and_a_pause() {
     send_round(&mut fixture);
     fixture.post("notes", &note_path, json!({}));
     assert_eq!(fixture.list_non_matches(), [""; 0]);
+    let stderr = ["first", "second"].map(|name| fixture.cluster.read_stderr(name)).concat();
+    assert!(!stderr.contains("failed: epoch"), "a move was reported as a failure:\n{stderr}");
 }
 
 #[test]
