@@ -310,6 +310,14 @@ pub(crate) struct EncodedCommit {
     pub drops: DropCounts,
 }
 
+impl EncodedCommit {
+    /// Whether it has a verdict or an attachment. Otherwise its frame has only the one byte of an empty list.
+    pub fn has_outcomes(&self) -> bool {
+        let size = zstd::zstd_safe::get_frame_content_size(&self.verdicts);
+        self.verdict_count > 0 || matches!(size, Ok(Some(2..)))
+    }
+}
+
 /// The controller's changes to a shard. Each is idempotent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Management {

@@ -28,6 +28,8 @@ pub(crate) struct Host {
     pub key_file: PathBuf,
     pub(crate) max_clock_error: std::time::Duration,
     pub retention_age: std::time::Duration,
+    /// Whether a cookie is a session key. A new cookie moves its session to another slot.
+    pub has_cookie_sessions: bool,
     pub log: LogClient,
     pub controller: ControllerClient,
     pub snapshots: SnapshotStore,
@@ -85,6 +87,7 @@ impl Host {
             key,
             key_file: config.masking.key_file.clone(),
             max_clock_error: config.storage.max_clock_error,
+            has_cookie_sessions: config.capture.session_key.iter().any(|key| key.is_cookie()),
             retention_age: config.storage.retention_age,
             log: LogClient::new(transport, config),
             controller: ControllerClient::new(config, transport),

@@ -12,7 +12,7 @@ use shadowtee_verdict::InconclusiveReason;
 use crate::ReplayError;
 use crate::context::RunContext;
 use crate::credentials::AssumedSignature;
-use crate::engine::{Engine, PendingRequests};
+use crate::engine::{Engine, PendingRequests, RequestPhases};
 use crate::history::restore_payload;
 use crate::intake::RecordedRequest;
 use crate::recordings::{RecordingSearch, UncorrelatedRecordings};
@@ -25,6 +25,7 @@ pub(crate) struct Subject {
     pub request: RecordedRequest,
     /// The requests of its partition that have not been executed yet.
     pub pending_requests: PendingRequests,
+    pub phases: RequestPhases,
     /// The requests of its partition that must not be executed.
     pub poison_requests: Vec<CaptureId>,
     /// The engine that has production's states of its time, even if another one executes it.
@@ -88,6 +89,7 @@ impl Subject {
                 ..*request
             },
             pending_requests: PendingRequests::default(),
+            phases: RequestPhases::default(),
             poison_requests: Vec::new(),
             following_engine: None,
             production,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use shadowtee_capture::{RunId, ShardId, SlotRange, Timestamp};
+use shadowtee_capture::{CaptureId, RunId, ShardId, SlotRange, Timestamp};
 
 use super::runs::decode_outcomes;
 use super::{LogClient, LogError};
@@ -13,7 +13,7 @@ use crate::protocol::{self, CommitPosition};
 #[derive(Debug, Default)]
 pub struct AttachmentPage {
     /// Those of one partition are in commit order.
-    pub attachments: Vec<Vec<u8>>,
+    pub attachments: Vec<(CaptureId, Vec<u8>)>,
     /// The run's partitions, if every attachment through their cursors has now been returned.
     pub partitions: Option<Vec<(SlotRange, PartitionState)>>,
 }
@@ -56,8 +56,7 @@ impl AttachmentReader {
         for result in results.await {
             let (shard, partition_count, response) = result?;
             for frame in &response.payloads {
-                page.attachments
-                    .extend(decode_outcomes(frame)?.attachments.into_iter().map(|it| it.1));
+                page.attachments.extend(decode_outcomes(frame)?.attachments);
             }
             let lists = page.partitions.zip(response.header.partitions);
             page.partitions = lists.map(|(all, shard)| [all, shard].concat());

@@ -181,9 +181,7 @@ impl Index {
                 }
             }
             Command::Tick(tick) if tick.closed > self.tail.closed => self.close(tick.closed),
-            Command::Commit(commit)
-                if is_new && exclusion.is_none() && commit.verdict_count > 0 =>
-            {
+            Command::Commit(commit) if is_new && exclusion.is_none() && commit.has_outcomes() => {
                 self.tail.commits.push((commit.partition.run, entry_index));
             }
             _ => {}

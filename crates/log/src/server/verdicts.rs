@@ -132,7 +132,7 @@ impl Shard {
             Some(StoredCommit { range, verdicts, .. }) => {
                 WithPayloads { header: Some(range.through), payloads: vec![verdicts] }
             }
-            // The index omits commits without verdicts.
+            // The index omits commits without verdicts or attachments.
             None => {
                 let header = bounds.get_cursor(slot).filter(|&cursor| cursor >= timestamp);
                 WithPayloads { header, payloads: Vec::new() }

@@ -5,6 +5,7 @@
 
 use std::cell::LazyCell;
 use std::iter::repeat;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,12 +18,15 @@ use shadowtee_state::{ChangeHistory, State};
 use shadowtee_verdict::Side;
 use tokio::time::{Instant, sleep};
 
+use super::Engine;
 use super::commits::Counterparts;
+use super::notices::EarlyResult;
 use super::own_identifiers::list_generated_values;
 use super::pair::Execution;
 use super::patch::{Position, get_change, split_difference};
 use crate::ReplayError;
 use crate::context::RunContext;
+use crate::profile::attribute_to;
 use crate::run_log::retry_call;
 
 const FORMAT_VERSION: u8 = 1;
@@ -55,7 +59,7 @@ pub(super) struct DatedDifference {
 }
 
 /// What is committed with a verdict, from the first difference of its session on.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Attachment {
     pub(super) differences: Vec<DatedDifference>,
     /// The session's values after the request.
@@ -220,6 +224,11 @@ impl Attachment {
         self
     }
 
+    /// Whether it says more than that its session has had a difference.
+    pub fn has_changes(&self) -> bool {
+        self.is_incomplete || !self.differences.is_empty() || !self.diverged_tables.is_empty()
+    }
+
     /// The candidate may have written a secret of its environment to a row, so the result is encrypted.
     pub fn encode(self, context: &RunContext) -> Vec<u8> {
         context.host.key.encrypt_bytes(self.serialize_within(MAX_ATTACHMENT_BYTES))
@@ -272,7 +281,7 @@ async fn fetch_committed(
         if Instant::now() >= deadline {
             return Ok((0, vec![Attachment::create_incomplete()]));
         }
-        sleep(COMMIT_POLL_INTERVAL).await;
+        attribute_to("wait_other_commit", sleep(COMMIT_POLL_INTERVAL)).await;
     }
 }
 
@@ -285,19 +294,47 @@ pub(super) async fn precedes_differences(
     Ok(verdict_count > 0 && attachments.is_empty())
 }
 
-/// Returns the attachments of `requests`, which are the earlier ones of a session in this run, in order.
-pub(super) async fn fetch_attachments(
-    context: &RunContext,
-    requests: &[RecordHeader],
-) -> Result<Vec<Attachment>, ReplayError> {
-    let Some((last, earlier)) = requests.split_last() else { return Ok(Vec::new()) };
-    let (verdict_count, last_attachments) = fetch_committed(context, &[*last]).await?;
-    let mut attachments = Vec::new();
-    if verdict_count == 0 || !last_attachments.is_empty() {
-        for chunk in earlier.chunk_by(|left, right| left.slot == right.slot) {
-            attachments.extend(fetch_committed(context, chunk).await?.1);
+/// What a session's earlier requests in one run have left.
+#[derive(Default)]
+pub(super) struct SessionAttachments {
+    /// Those of the committed verdicts, in order.
+    pub committed: Vec<Attachment>,
+    /// The requests whose verdicts other partitions have not committed yet, in order.
+    pub uncommitted: Vec<Rc<EarlyResult>>,
+}
+
+impl Engine {
+    /// Waits for `requests`, which have one slot. Returns the results of the last ones if those are not committed.
+    async fn wait_for_results(&self, requests: &[RecordHeader]) -> Vec<(usize, Rc<EarlyResult>)> {
+        match &self.notice_feed {
+            Some(feed) => feed.wait_for_results(requests).await,
+            None => Vec::new(),
         }
     }
-    attachments.extend(last_attachments);
-    Ok(attachments)
+
+    /// Returns what `requests` have left, which are the earlier ones of a session in this run, in order.
+    pub(super) async fn fetch_attachments(
+        &self,
+        requests: &[RecordHeader],
+    ) -> Result<SessionAttachments, ReplayError> {
+        let (mut found, mut committed_requests) = (SessionAttachments::default(), Vec::new());
+        let mut may_have_differences = false;
+        for chunk in requests.chunk_by(|left, right| left.slot == right.slot) {
+            let results = self.wait_for_results(chunk).await;
+            let committed = &chunk[..results.first().map_or(chunk.len(), |it| it.0)];
+            // From a session's first difference on, each of its verdicts has an attachment.
+            may_have_differences =
+                results.last().is_none_or(|it| it.1.attachment.borrow().is_some());
+            found.uncommitted.extend(results.into_iter().map(|it| it.1));
+            committed_requests.extend((!committed.is_empty()).then_some(committed));
+        }
+        let Some(last) = requests.last().filter(|_| may_have_differences) else { return Ok(found) };
+        if found.uncommitted.is_empty() && precedes_differences(&self.context, *last).await? {
+            return Ok(found);
+        }
+        for chunk in committed_requests {
+            found.committed.extend(fetch_committed(&self.context, chunk).await?.1);
+        }
+        Ok(found)
+    }
 }

@@ -183,11 +183,18 @@ impl Engine {
 
     /// Fails if `execution` has used one of [`Fallbacks::diverged_tables`], or of those of another engine.
     pub(super) fn check_diverged_tables(&self, execution: &Execution) -> Result<(), ReplayError> {
+        let tables = execution.reads.tables.iter().chain(&execution.candidate_tables);
+        self.check_diverged_ids(tables.map(|table| identify_table(table)))
+    }
+
+    pub(super) fn check_diverged_ids(
+        &self,
+        ids: impl Iterator<Item = TableId> + Clone,
+    ) -> Result<(), ReplayError> {
         let own = self.fallbacks.diverged_tables.borrow();
         let others = self.difference_feed.as_ref().map(|feed| feed.diverged_tables.borrow());
         let has_used = |diverged: &HashSet<TableId>| {
-            let mut tables = execution.reads.tables.iter().chain(&execution.candidate_tables);
-            !diverged.is_empty() && tables.any(|it| diverged.contains(&identify_table(it)))
+            !diverged.is_empty() && ids.clone().any(|id| diverged.contains(&id))
         };
         match has_used(&own) || others.is_some_and(|others| has_used(&others)) {
             true => Err(ReplayError::Fallback(Fallback::DivergedTable)),

@@ -11,6 +11,7 @@ use shadowtee_verdict::{InconclusiveReason, Side};
 use super::differences::{Attachment, DatedDifference, generates_key, is_expressible};
 use super::fallback::SnapshotSession;
 use super::keys::SessionKeys;
+use super::notices::EarlyResult;
 use super::own_identifiers::DerivedValues;
 use super::patch::{Patch, Position, RowId, TableId, get_change, identify_row};
 use super::pool::Processes;
@@ -37,6 +38,8 @@ struct Differences {
     /// The end of the first request whose verdict has an attachment. Each further verdict has one too.
     stored_from: Option<Timestamp>,
     is_incomplete: bool,
+    /// Its requests in other partitions that may still add late writes, and how many of their differences it has.
+    unfinished: Vec<(Rc<EarlyResult>, usize)>,
 }
 
 /// Where a session's requests have left something in the memory of a service.
@@ -49,7 +52,7 @@ pub(super) struct Placement {
     current: Option<Processes>,
     /// Whether the current ones have not executed all of them.
     pub is_incomplete: bool,
-    /// Hashes of the route and fields of each mismatch that a repetition of the missing requests has not changed.
+    /// Hashes of the route and fields of each difference that a repetition of the missing requests has not changed.
     pub known_mismatches: HashSet<u64>,
     /// How many of its requests have needed a repetition of the missing ones.
     pub repetition_count: u32,
@@ -359,6 +362,31 @@ impl SessionMemory {
             is_incomplete,
             ..Attachment::default()
         })
+    }
+
+    pub(super) fn add_early_results(&mut self, results: Vec<Rc<EarlyResult>>) {
+        self.differences.unfinished.extend(results.into_iter().map(|result| (result, 0)));
+    }
+
+    pub(super) fn list_early_results(&self) -> impl Iterator<Item = &EarlyResult> {
+        self.differences.unfinished.iter().map(|entry| &*entry.0)
+    }
+
+    /// Returns what its requests in other partitions have added since the last call, and forgets the finished ones.
+    pub(super) fn take_early_attachments(
+        &mut self,
+        has_finished: impl Fn(&EarlyResult) -> bool,
+    ) -> Vec<Attachment> {
+        let mut attachments = Vec::new();
+        self.differences.unfinished.retain_mut(|(result, known_count)| {
+            if let Some(mut attachment) = result.attachment.borrow().clone() {
+                let previous_count = std::mem::replace(known_count, attachment.differences.len());
+                attachment.differences.drain(..previous_count);
+                attachments.push(attachment);
+            }
+            !has_finished(result)
+        });
+        attachments
     }
 
     /// Takes account of a request that another attempt or engine has executed.

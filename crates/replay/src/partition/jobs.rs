@@ -15,6 +15,7 @@ use crate::engine::{Attachment, Engine, RequestResult};
 use crate::generations::select_generation;
 use crate::history::{MAX_LATENCY, fetch_histories};
 use crate::intake::RecordedRequest;
+use crate::profile::attribute_to;
 use crate::session::Session;
 use crate::subject::Subject;
 
@@ -80,6 +81,7 @@ impl Partition {
     ) -> Result<Option<Subject>, ReplayError> {
         Ok(Subject::load(&self.context, &self.log, request).await?.map(|subject| Subject {
             pending_requests: self.pending_requests.clone(),
+            phases: self.phases.clone(),
             poison_requests: self.poison_detector.borrow().list_poison_requests(),
             ..subject
         }))
@@ -88,7 +90,7 @@ impl Partition {
     async fn execute_job(
         &self,
         mut engine: Rc<Engine>,
-        Job { mut request, mut session, mut history, pending_guard, .. }: Job,
+        Job { mut request, mut session, mut history, pending_guard, phase_guards: _guards, .. }: Job,
         release: Option<&dyn Fn()>,
     ) -> Result<RequestResult, ReplayError> {
         let mut subject = self.load_subject(&request).await?;
@@ -130,13 +132,19 @@ impl Partition {
             return Ok(Err(DropReason::OverlayLost));
         }
         if !history.is_empty() {
-            Box::pin(engine.restore_session(&history, &subject, &session)).await?;
+            attribute_to("restoration", engine.restore_session(&history, &subject, &session))
+                .await?;
         }
         let (pending_guard, attachment) = (Cell::new(pending_guard), OnceCell::new());
         let take_attachment = || engine.take_attachment(&session, subject.get_end());
+        let (header, needs_notices) = (&request.record.header, self.needs_notices(&engine));
         let release_once = || {
             if let (Some(release), None) = (release, attachment.get()) {
-                attachment.get_or_init(take_attachment);
+                let attachment = attachment.get_or_init(take_attachment).as_ref();
+                if needs_notices {
+                    let bytes = attachment.cloned().map(|it| it.encode(&self.context));
+                    self.notices.borrow_mut().add_request(header, bytes);
+                }
                 pending_guard.take();
                 release();
             }
@@ -148,9 +156,15 @@ impl Partition {
         match &mut result {
             Ok(compared) => {
                 // A revision of the verdict adds differences after the release.
-                let parts = [attachment.into_inner().flatten(), take_attachment()];
+                let (first_part, last_part) = (attachment.into_inner(), take_attachment());
+                let has_news =
+                    first_part.is_none() || last_part.as_ref().is_some_and(Attachment::has_changes);
+                let parts = [first_part.flatten(), last_part];
                 let attachment = parts.into_iter().flatten().reduce(Attachment::merge);
                 compared.attachment = attachment.map(|it| it.encode(&self.context));
+                if needs_notices && has_news {
+                    self.notices.borrow_mut().add_request(header, compared.attachment.clone());
+                }
             }
             Err(_) => session.has_gap.set(true),
         }

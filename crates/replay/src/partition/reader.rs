@@ -128,6 +128,7 @@ impl Partition {
             job.session.drop_reason.set(Some(DropReason::NotSelected));
         }
         job.pending_guard = Some(self.pending_requests.add_request(&job.request.record.header));
+        job.phase_guards = self.phases.add_request(&job.request.record.header);
         self.scheduler.borrow_mut().admit(timestamp, id, job.estimate_size(), job);
         Ok(())
     }

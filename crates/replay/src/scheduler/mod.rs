@@ -167,14 +167,17 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
 
     /// Starts the oldest request that may start at `now`.
     pub fn poll(&mut self, now: Instant) -> Step<Job> {
-        // Started requests settle even if no other starts, so waiting for them cannot deadlock.
-        let started_byte_count = self.byte_counts[Stage::<Job, Outcome>::EXECUTING_INDEX];
-        let has_room = self.executing_count < self.concurrency
-            && started_byte_count <= self.byte_limit / 4 * 3;
+        let has_room = self.executing_count < self.concurrency;
         let Some(&Reverse(sequence)) = self.ready.peek().filter(|_| has_room) else {
             return Step::Wait;
         };
         let timestamp = self.get_entry_mut(sequence).timestamp;
+        // Started requests wait only for earlier ones, so the oldest must not wait for their memory.
+        let is_awaited = sequence == self.oldest_unexecuted && timestamp < self.newest_started;
+        let started_byte_count = self.byte_counts[Stage::<Job, Outcome>::EXECUTING_INDEX];
+        if started_byte_count > self.byte_limit / 4 * 3 && !is_awaited {
+            return Step::Wait;
+        }
         let oldest_unexecuted = self.get_entry_mut(self.oldest_unexecuted).timestamp;
         if let Err(start_time) = self.gate.check(timestamp, oldest_unexecuted, now) {
             return Step::WaitUntil(start_time);
@@ -277,6 +280,13 @@ impl<Job, Outcome> Scheduler<Job, Outcome> {
             self.entries.shrink_to((self.entries.len() * 2).max(MIN_ENTRY_CAPACITY));
         }
         (cursor, outcomes)
+    }
+
+    /// Returns the timestamp of the last of the oldest requests that are all settled, and that of the next request.
+    pub fn find_first_unsettled(&self) -> Option<(Timestamp, Timestamp)> {
+        let index = self.entries.iter().position(|it| !matches!(it.stage, Stage::Settled(_)))?;
+        let last_settled = index.checked_sub(1).map(|index| self.entries[index].timestamp);
+        Some((last_settled.unwrap_or_default(), self.entries[index].timestamp))
     }
 
     /// Every request up to this timestamp has been taken for a commit.

@@ -105,6 +105,19 @@ fn memory_blocks_admission_and_starts_until_results_are_taken() {
 }
 
 #[test]
+fn the_oldest_request_starts_although_later_ones_hold_all_memory() {
+    let now = Instant::now();
+    let mut scheduler = build_scheduler(8, None, &[(1, 1), (2, 1), (3, 2), (4, 3)]);
+    scheduler.set_byte_limit(JOB_SIZE.executing * 2);
+    assert_eq!(start_all(&mut scheduler, now), [0, 2]);
+    scheduler.release_session(0);
+    scheduler.release_session(2);
+    assert_eq!(start_all(&mut scheduler, now), [1]);
+    scheduler.release_session(1);
+    assert!(start_all(&mut scheduler, now).is_empty());
+}
+
+#[test]
 fn executing_requests_count_toward_the_byte_limit() {
     let now = Instant::now();
     let mut scheduler = build_scheduler(8, None, &[(1, 1), (2, 2), (3, 3)]);
