@@ -67,8 +67,8 @@ pub(crate) enum Decision {
     Repeat(Repetition),
     /// Each of the others has the index of the round that shows it.
     Match(usize),
-    /// The candidate deviates in these fields in every round.
-    Mismatch(usize, Vec<(Channel, String)>),
+    /// The candidate deviates in the first fields in every round. It alone deviates in the second in only some.
+    Mismatch(usize, Vec<(Channel, String)>, Vec<(Channel, String)>),
     /// The control did not reproduce production, and the candidate cannot be blamed.
     Unreproduced(usize),
     /// The rounds disagree with each other.
@@ -101,6 +101,12 @@ impl RoundResult {
             && !self.reference.iter().all(|it| profile.is_candidate_constant(route, &it.field))
     }
 
+    /// Whether it is a match, apart from the deviations that `conditions` accept.
+    fn is_clean(&self, conditions: Conditions) -> bool {
+        self.is_match(conditions)
+            || self.is_reproduced() && self.candidate.iter().all(conditions.is_accepted)
+    }
+
     fn is_match(&self, Conditions { profile, route, .. }: Conditions) -> bool {
         self.candidate.is_empty()
             && (self.is_reproduced()
@@ -116,10 +122,7 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
     let clean_index = (conditions.match_across_rounds)
         .or_else(|| results.iter().position(|result| result.is_match(conditions)));
     if let Some(index) = clean_index {
-        return match results {
-            [only] if only.needs_second_draw => Decision::Repeat(Repetition::default()),
-            _ => decide_after_clean_round(results, index, conditions),
-        };
+        return decide_after_clean_round(results, index, conditions);
     }
     let last_index = results.len() - 1;
     let repeat_after = |warm_round_count: usize, is_measurement: bool, needs_full_wait| {
@@ -237,8 +240,7 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
             }
             return decision;
         }
-        let fields = regressions.iter().map(|found| (found.channel, found.field.clone()));
-        return Decision::Mismatch(index, fields.collect());
+        return decide_after_confirmation(results, index, &regressions, conditions);
     }
 
     let last = &results[last_index];
@@ -298,6 +300,36 @@ pub(crate) fn list_unexplained<'a>(
     })
 }
 
+/// Decides the candidate's other deviations as if it lacked the confirmed `regressions` of the round at `index`.
+/// A rule or a report may accept those, which must change nothing about the others.
+fn decide_after_confirmation(
+    results: &[RoundResult],
+    index: usize,
+    regressions: &[&Deviation],
+    conditions: Conditions,
+) -> Decision {
+    let is_excluded = |found: &Deviation| {
+        regressions.iter().any(|other| other.is_at(found)) || (conditions.is_accepted)(found)
+    };
+    let remaining = Conditions { is_accepted: &is_excluded, ..conditions };
+    let clean_index = results.iter().position(|result| result.is_clean(remaining));
+    let to_field = |found: &Deviation| (found.channel, found.field.clone());
+    let fields = regressions.iter().copied().map(to_field).collect();
+    match decide_after_clean_round(results, clean_index.unwrap_or(index), remaining) {
+        decision @ Decision::Repeat(_) => decision,
+        decision @ Decision::Unexplained(..)
+            if regressions.iter().all(|found| (conditions.is_accepted)(found)) =>
+        {
+            decision
+        }
+        Decision::Unexplained(_, InconclusiveReason::NotReproduced) => {
+            let deviations = results.iter().flat_map(|result| list_unexplained(result, remaining));
+            Decision::Mismatch(index, fields, deviations.map(to_field).collect())
+        }
+        _ => Decision::Mismatch(index, fields, Vec::new()),
+    }
+}
+
 /// A clean round clears the candidate's deviations in other rounds only where the control varies too.
 /// Otherwise it may merely have lacked their cause, as a new process lacks what earlier requests left.
 fn decide_after_clean_round(
@@ -305,6 +337,9 @@ fn decide_after_clean_round(
     clean_index: usize,
     conditions: Conditions,
 ) -> Decision {
+    if matches!(results, [only] if only.needs_second_draw) {
+        return Decision::Repeat(Repetition::default());
+    }
     let count_rounds = |results: &[RoundResult], deviation: &Deviation| {
         let has_deviation = |result: &&RoundResult| {
             list_unexplained(result, conditions).any(|other| other.is_at(deviation))
@@ -328,7 +363,7 @@ fn decide_after_clean_round(
     };
     let was_seen = unexplained.iter().any(was_seen);
     let fresh_index =
-        results.iter().position(|result| result.has_new_processes && result.is_match(conditions));
+        results.iter().position(|result| result.has_new_processes && result.is_clean(conditions));
     if let Some(index) = fresh_index.filter(|_| !was_seen) {
         return Decision::Match(index);
     }

@@ -27,7 +27,7 @@ use crate::profile::Noise;
 use crate::scope::{Scope, insert_field};
 use crate::selector::{is_cleared_boolean, is_field_kept};
 use crate::text::{Term, align_terms, is_separator, join_pieces, list_value_pairs};
-use crate::timestamp::{Time, parse_unix_time};
+use crate::timestamp::{ClockSpan, Time, parse_unix_time};
 use crate::value::{Decimal, Value};
 use crate::walk::{Delta, Operand, Walker};
 
@@ -63,9 +63,8 @@ pub(crate) enum Relation<'a> {
 pub(crate) enum TimeTolerance {
     /// Both saw the same instant.
     Nowhere,
-    /// Everywhere, by at most this many seconds. The sides have waited that long for their calls, and either
-    /// may have read the clock before a call or after it.
-    Within(u64),
+    /// Everywhere, by what this span explains. Either side may have read the clock before a wait or after it.
+    Within(ClockSpan),
     Everywhere,
 }
 
@@ -520,13 +519,17 @@ impl<'a> Pair<'a> {
             (Relation::Production(..), _) if is_near || !self.scope.settings.has_virtual_clock => {
                 true
             }
-            // A token does not keep distances, so the candidate's time is compared with the control's.
-            (Relation::Production(..), _) => !is_kept(),
+            // Production's hosts may have another time zone than the sandboxes. A token does not keep distances.
+            // In both cases, the candidate's time is compared with the control's.
+            (Relation::Production(..), _) => {
+                let times = Time::parse(term.reference).zip(Time::parse(term.actual));
+                let tolerance = self.scope.settings.tolerance_seconds;
+                times.is_some_and(|(left, right)| left.to_utc().is_near(right.to_utc(), tolerance))
+                    || !is_kept()
+            }
             (_, TimeTolerance::Nowhere) => false,
-            (_, TimeTolerance::Within(seconds)) => {
-                is_near
-                    && self.scope.compare_times_within(term.reference, term.actual, seconds)
-                        == Some(true)
+            (_, TimeTolerance::Within(span)) => {
+                is_near && span.covers_times(term.reference, term.actual)
             }
             (_, TimeTolerance::Everywhere) => is_near,
         }
@@ -537,10 +540,7 @@ impl Scope<'_> {
     /// Whether `reference` is a time in the notation of `actual` and within `clock_tolerance` of it.
     /// Returns `None` if `actual` is no time.
     pub(crate) fn compare_times(&self, reference: &str, actual: &str) -> Option<bool> {
-        self.compare_times_within(reference, actual, self.settings.tolerance_seconds)
-    }
-
-    fn compare_times_within(&self, reference: &str, actual: &str, tolerance: u64) -> Option<bool> {
+        let tolerance = self.settings.tolerance_seconds;
         if let Some(time) = Time::parse(actual) {
             return Some(
                 Time::parse(reference).is_some_and(|other| other.is_near(time, tolerance)),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use shadowtee_verdict::{
-    Channel, Comparison, DifferenceKind, Disposition, InconclusiveReason, Suspect, VerdictKind,
+    Comparison, DifferenceKind, Disposition, InconclusiveReason, Suspect, VerdictKind,
 };
 
 use crate::cause::assign_causes;
@@ -17,6 +17,7 @@ use crate::evidence::EvidenceBuilder;
 use crate::identifier::SessionState;
 use crate::input::{CallAnswer, format_route, get_status, measure_outcome};
 use crate::key_coincidence::remove_key_coincidences;
+use crate::pair::contains_field;
 use crate::profile::{Inputs, Variation};
 use crate::round::{Round, RoundResult};
 use crate::scope::Scope;
@@ -157,7 +158,7 @@ impl Reexecution {
         match self.decision {
             Decision::Repeat(_) => self.rounds.len() - 1,
             Decision::Match(index)
-            | Decision::Mismatch(index, _)
+            | Decision::Mismatch(index, ..)
             | Decision::Unreproduced(index)
             | Decision::Inconsistent(index)
             | Decision::Uncheckable(index)
@@ -268,7 +269,7 @@ impl Reexecution {
     }
 
     fn is_blamed(&self, deviation: &Deviation) -> bool {
-        let Decision::Mismatch(_, fields) = &self.decision else { return false };
+        let Decision::Mismatch(_, fields, _) = &self.decision else { return false };
         fields.iter().any(|found| found.0 == deviation.channel && found.1 == deviation.field)
     }
 
@@ -298,7 +299,7 @@ impl Reexecution {
             self.record_control_differences(comparator, deviations);
         }
         remove_key_coincidences(&scope, &self.rounds, &mut self.results);
-        let repetition = scope.check_invariants(&self.rounds, &mut self.results);
+        let mut undecided_fields = scope.check_invariants(&self.rounds, &mut self.results);
         self.decision = self.decide(&scope);
         let blamed = self.list_blame_on_control(&scope);
         let is_random = |found: &Deviation| {
@@ -318,15 +319,24 @@ impl Reexecution {
             drop(profile);
             self.decision = self.decide(&scope);
         }
-        if let Some(repetition) = repetition
-            && self.rounds.len() < MAX_ROUND_COUNT
-            && (matches!(self.decision, Decision::Match(_)) || self.is_accepted(comparator))
-        {
-            self.decision = Decision::Repeat(repetition);
+        // A report may accept the blamed fields, so the others are tested as in a match.
+        if let Decision::Mismatch(_, fields, _) = &self.decision {
+            undecided_fields.retain(|undecided| fields.iter().all(|it| it.1 != undecided.0));
         }
-        if let Decision::Mismatch(_, fields) = &self.decision {
+        if !undecided_fields.is_empty()
+            && self.rounds.len() < MAX_ROUND_COUNT
+            && matches!(self.decision, Decision::Match(_) | Decision::Mismatch(..))
+        {
+            let needs_new_processes = undecided_fields.iter().any(|it| it.1);
+            self.decision =
+                Decision::Repeat(Repetition { needs_new_processes, ..Default::default() });
+        }
+        if let Decision::Mismatch(_, fields, intermittent_fields) = &self.decision {
             let mut profile = comparator.settings.profile.write();
             fields.iter().for_each(|(_, field)| profile.record_regression(&route, field));
+            for (_, field) in intermittent_fields {
+                profile.record_intermittence(&route, field);
+            }
         }
     }
 
@@ -487,7 +497,7 @@ impl Reexecution {
 
     /// Whether the verdict is a mismatch all of whose differences a rule accepts.
     pub fn is_accepted(&self, comparator: &Comparator) -> bool {
-        let Decision::Mismatch(index, fields) = &self.decision else { return false };
+        let Decision::Mismatch(index, fields, _) = &self.decision else { return false };
         let (scope, result) = (
             Scope::new(&comparator.settings, &self.route, Default::default()),
             &self.results[*index],
@@ -522,7 +532,19 @@ impl Reexecution {
     /// Returns the comparison. `session` remembers first causes, so call it in the session's order.
     pub fn finish(mut self, comparator: &Comparator, session: &mut SessionState) -> Comparison {
         let (mut kind, index) = (self.get_verdict(comparator), self.get_deciding_index());
-        let (round, result) = (&self.rounds[index], self.results.swap_remove(index));
+        let (round, mut result) = (&self.rounds[index], self.results.remove(index));
+        let (regressions, intermittent_fields): (&[_], &[_]) = match &self.decision {
+            Decision::Mismatch(_, fields, intermittent_fields) => (fields, intermittent_fields),
+            _ => (&[], &[]),
+        };
+        // They must still fail the gate if a report accepts the confirmed differences.
+        for found in self.results.iter().flat_map(|other| &other.candidate) {
+            if contains_field(intermittent_fields, found.channel, &found.field)
+                && !result.candidate.iter().any(|other| other.is_at(found))
+            {
+                result.candidate.push(found.clone());
+            }
+        }
         let capture = &round.production.capture;
         let mut scope = Scope::new(&comparator.settings, &self.route, capture.header.timestamp);
         scope.masked_texts = round.production.list_masked_texts();
@@ -532,14 +554,10 @@ impl Reexecution {
             candidate: &result.candidate,
             production: result.production.as_deref().unwrap_or_default(),
         };
-        let regressions: &[(Channel, String)] = match &self.decision {
-            Decision::Mismatch(_, fields) => fields,
-            _ => &[],
-        };
         let is_regression = |found: &Deviation| {
-            regressions
+            [regressions, intermittent_fields]
                 .iter()
-                .any(|(channel, field)| (channel, field) == (&found.channel, &found.field))
+                .any(|fields| contains_field(fields, found.channel, &found.field))
         };
         let suspect = match kind {
             VerdictKind::Inconclusive(InconclusiveReason::Masking) => Suspect::Masking,

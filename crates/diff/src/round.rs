@@ -16,6 +16,7 @@ use crate::input::{
 use crate::pair::{Findings, Pair, Relation, TimeTolerance};
 use crate::profile::{Inputs, Noise, ReuseCheck};
 use crate::scope::{Notes, Scope};
+use crate::timestamp::{ClockSpan, to_unix_seconds};
 
 /// A lesser distance comes from changed values alone.
 pub const OTHER_PATH_DISTANCE: usize = 1 << 10;
@@ -50,6 +51,8 @@ pub struct Round {
     pub is_clock_exact: bool,
     /// How far the control's and the candidate's virtual time advanced until the response. `None` if real time passed.
     pub virtual_latencies: Option<[Duration; 2]>,
+    /// How far the virtual time of either side advanced until its last effect. `None` if real time passed.
+    pub virtual_duration: Option<Duration>,
     /// Whether effects were awaited for all of `call_window`.
     pub has_full_wait: bool,
     /// Whether the clock ran from the start.
@@ -163,13 +166,27 @@ impl Round {
         rows.any(|row| row.operation == RowOperation::Omitted)
     }
 
+    /// Returns the tolerance for times that the sides have read within `virtual_duration` of the round's start.
+    fn get_time_tolerance(&self, virtual_duration: Option<Duration>) -> TimeTolerance {
+        let waiting_time = Duration::from_secs(self.production.count_waiting_seconds());
+        let duration = match virtual_duration {
+            _ if self.is_clock_exact && waiting_time.is_zero() => return TimeTolerance::Nowhere,
+            None if !self.is_clock_exact => return TimeTolerance::Everywhere,
+            None => waiting_time,
+            Some(duration) if self.is_clock_exact => duration.min(waiting_time),
+            Some(duration) => duration,
+        };
+        // A round starts while production's request was in flight.
+        let capture = &self.production.capture;
+        let end = capture.header.timestamp;
+        let [first_minute, last_minute] =
+            [end - capture.latency, end + duration].map(|time| to_unix_seconds(time) / 60);
+        TimeTolerance::Within(ClockSpan { duration, crosses_minute: first_minute != last_minute })
+    }
+
     fn create_pair<'a>(&'a self, scope: &'a Scope, relation: Relation<'a>) -> Pair<'a> {
         let mut pair = Pair::new(scope, relation, &self.identifiers.messages);
-        if !self.is_clock_exact {
-            pair.time_tolerance = TimeTolerance::Everywhere;
-        } else if let seconds @ 1.. = self.production.count_waiting_seconds() {
-            pair.time_tolerance = TimeTolerance::Within(seconds);
-        }
+        pair.time_tolerance = self.get_time_tolerance(self.virtual_duration);
         pair.is_alone = true;
         pair.known_keys = matches!(relation, Relation::Sides).then_some(&self.identifiers.keys);
         pair
@@ -188,7 +205,11 @@ impl Round {
         let Self { production, control, candidate, .. } = self;
         let mut pair = self.create_pair(scope, Relation::Sides);
         pair.compare_rows(control.list_rows(), candidate.list_rows());
+        let latency = self.virtual_latencies.map(|[left, right]| left.max(right));
+        let effect_tolerance =
+            std::mem::replace(&mut pair.time_tolerance, self.get_time_tolerance(latency));
         pair.compare_responses(&control.outcome, &candidate.outcome);
+        pair.time_tolerance = effect_tolerance;
         pair.compare_calls(
             production.get_calls_of(&control.effects),
             production.get_calls_of(&candidate.effects),
@@ -201,7 +222,7 @@ impl Round {
     pub(crate) fn compare_repetition(&self, scope: &Scope, earlier: &Self) -> Vec<Deviation> {
         let (left, right) = (&earlier.control, &self.control);
         let mut pair = self.create_pair(scope, Relation::Repetitions);
-        if !earlier.is_clock_exact || earlier.input_id != self.input_id {
+        if !self.is_clock_exact || !earlier.is_clock_exact || earlier.input_id != self.input_id {
             pair.time_tolerance = TimeTolerance::Everywhere;
         }
         // The messages come first, so that a key in them is seen to vary.

@@ -1,20 +1,25 @@
 //! Recognizes times in text: ISO 8601, HTTP dates and times of day.
 
+use std::time::Duration;
+
 use shadowtee_capture::Timestamp;
 
+const SECOND: Duration = Duration::from_secs(1);
+const UNIX_SECONDS_DIGIT_COUNT: usize = 10;
 const SECONDS_PER_DAY: i64 = 86_400;
 const MAX_UNIX_TIME_DISTANCE: i64 = 400 * SECONDS_PER_DAY;
 const MONTHS: [&[u8; 3]; 12] = [
     b"Jan", b"Feb", b"Mar", b"Apr", b"May", b"Jun", b"Jul", b"Aug", b"Sep", b"Oct", b"Nov", b"Dec",
 ];
 
-/// The notation of a time. The number of fractional digits is not part of it.
+/// The notation of a time, which includes its offset from UTC, but not the number of fractional digits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Notation {
     Date,
     DateTime {
         separator: u8,
-        has_offset: bool,
+        /// From UTC, in seconds.
+        offset: Option<i64>,
     },
     /// As in `20270108T061727Z`.
     CompactDateTime,
@@ -30,6 +35,68 @@ pub(crate) struct Time {
     notation: Notation,
     /// Since the Unix epoch, or since midnight for a time of day.
     pub(crate) seconds: i64,
+    /// What follows `seconds`.
+    fraction: Duration,
+    /// The value of its last digit.
+    unit: Duration,
+}
+
+/// The virtual time in which the sides of a round may have read their clocks.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ClockSpan {
+    pub(crate) duration: Duration,
+    /// Whether a minute may have ended in it.
+    pub(crate) crosses_minute: bool,
+}
+
+impl ClockSpan {
+    /// Whether two readings within it explain the `distance` between two times that are multiples of `unit`.
+    fn covers_distance(self, distance: Duration, unit: Duration) -> bool {
+        let is_rounded = unit <= SECOND || self.crosses_minute;
+        distance <= self.duration + if is_rounded { unit } else { Duration::ZERO }
+    }
+
+    /// Whether two readings within it explain the distance between `left` and `right`, which are times of one
+    /// notation or Unix times.
+    pub(crate) fn covers_times(self, left: &str, right: &str) -> bool {
+        if let Some((left, right)) = Time::parse(left).zip(Time::parse(right)) {
+            let Some(seconds) = left.compute_distance(right) else { return false };
+            let (earlier, later) =
+                match (left.seconds, left.fraction) <= (right.seconds, right.fraction) {
+                    true => (left, right),
+                    false => (right, left),
+                };
+            // A time of day may have passed midnight.
+            let has_wrapped = seconds != left.seconds.abs_diff(right.seconds);
+            let (earlier, later) = if has_wrapped { (later, earlier) } else { (earlier, later) };
+            let distance =
+                (Duration::from_secs(seconds) + later.fraction).abs_diff(earlier.fraction);
+            return self.covers_distance(distance, left.unit.max(right.unit));
+        }
+        parse_exact_unix_time(left).zip(parse_exact_unix_time(right)).is_some_and(
+            |(left, right)| {
+                // A double rounds a Unix time to about a quarter of a microsecond.
+                let unit = left.1.max(right.1).max(Duration::from_micros(1));
+                self.covers_distance(left.0.abs_diff(right.0), unit)
+            },
+        )
+    }
+}
+
+/// Returns the fraction of a second that `digits` stand for, and the value of the last one.
+fn parse_fraction(digits: impl Iterator<Item = u8>) -> (Duration, Duration) {
+    digits.take_while(u8::is_ascii_digit).fold((Duration::ZERO, SECOND), |(sum, unit), digit| {
+        (sum + unit / 10 * u32::from(digit - b'0'), unit / 10)
+    })
+}
+
+/// Returns the time since the epoch of a `text` that [`parse_unix_time`] accepts, and the value of its last
+/// digit other than zero. Milliseconds may have been computed from whole seconds.
+fn parse_exact_unix_time(text: &str) -> Option<(Duration, Duration)> {
+    let (seconds, rest) = text.split_at_checked(UNIX_SECONDS_DIGIT_COUNT)?;
+    let digits = rest.trim_end_matches(['0', '.']).bytes().filter(|&byte| byte != b'.');
+    let (fraction, unit) = parse_fraction(digits);
+    Some((Duration::from_secs(seconds.parse().ok()?) + fraction, unit))
 }
 
 impl Time {
@@ -47,12 +114,34 @@ impl Time {
             _ => return None,
         };
         let is_complete = !cursor.0.first().is_some_and(u8::is_ascii_alphanumeric);
-        is_complete.then_some(Self { length: bytes.len() - cursor.0.len(), notation, seconds })
+        let length = bytes.len() - cursor.0.len();
+        let (fraction, unit) = match bytes[..length].iter().position(|&byte| byte == b':') {
+            Some(index) => match &bytes[index + ":MM".len()..length] {
+                // Microseconds may have been computed from milliseconds.
+                [b':', _, _, b'.', digits @ ..] => {
+                    let count = digits.iter().take_while(|byte| byte.is_ascii_digit()).count();
+                    let count = digits[..count].iter().rposition(|&digit| digit != b'0');
+                    parse_fraction(digits.iter().copied().take(count.map_or(0, |index| index + 1)))
+                }
+                [b':', ..] => (Duration::ZERO, SECOND),
+                _ => (Duration::ZERO, 60 * SECOND),
+            },
+            None => (Duration::ZERO, SECOND),
+        };
+        is_complete.then_some(Self { length, notation, seconds, fraction, unit })
     }
 
     /// Parses `text` if all of it is a time.
     pub(crate) fn parse(text: &str) -> Option<Self> {
         Self::parse_prefix(text).filter(|time| time.length == text.len())
+    }
+
+    /// Returns the same instant with the offset 0, if it has an offset.
+    pub(crate) fn to_utc(mut self) -> Self {
+        if let Notation::DateTime { offset: Some(offset), .. } = &mut self.notation {
+            *offset = 0;
+        }
+        self
     }
 
     /// Whether `other` has the same notation and is at most `tolerance_seconds` away.
@@ -159,7 +248,7 @@ impl Cursor<'_> {
             return Some((Notation::Date, midnight));
         };
         let offset = self.take_offset();
-        let notation = Notation::DateTime { separator, has_offset: offset.is_some() };
+        let notation = Notation::DateTime { separator, offset };
         Some((notation, midnight + time_of_day - offset.unwrap_or(0)))
     }
 

@@ -96,6 +96,7 @@ impl Benchmark {
             has_new_processes: true,
             is_clock_exact: true,
             virtual_latencies: None,
+            virtual_duration: None,
             has_full_wait: true,
         }
     }

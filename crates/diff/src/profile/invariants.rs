@@ -12,7 +12,6 @@ use super::FieldProfile;
 use super::duration::parse_quantity;
 use super::format::ValueFormat;
 use super::noise::MIN_DRAW_COUNT;
-use crate::decision::Repetition;
 use crate::deviation::{ChangedTerm, Deviation};
 use crate::round::{Round, RoundResult};
 use crate::scope::Scope;
@@ -314,12 +313,13 @@ impl Scope<'_> {
     }
 
     /// Makes the noise in `results` a deviation of the candidate wherever all of `rounds` show that it
-    /// is no chance. Returns what the next round must provide, if only further ones can show that.
+    /// is no chance. Returns each field in which only further rounds can show that, and whether they need new
+    /// processes. The empty field stands for the route.
     pub(crate) fn check_invariants(
         &self,
         rounds: &[Round],
         results: &mut [RoundResult],
-    ) -> Option<Repetition> {
+    ) -> Vec<(String, bool)> {
         for result in &mut *results {
             let length = result.candidate.len() - std::mem::take(&mut result.restored_count);
             result.candidate.truncate(length);
@@ -349,8 +349,8 @@ impl Scope<'_> {
         // Equal values in a few rounds do not show that the candidate has a choice.
         let has_fixed_choice =
             profile.get_field(self.route, "").is_some_and(|it| it.has_fixed_choice);
-        let mut repetition =
-            (has_fixed_choice && results.len() < MAX_EQUAL_ROUND_COUNT).then(Repetition::default);
+        let is_undecided = has_fixed_choice && results.len() < MAX_EQUAL_ROUND_COUNT;
+        let mut undecided_fields = Vec::from_iter(is_undecided.then(Default::default));
         drop(profile);
         for at in fields {
             let mut profile = self.settings.profile.write();
@@ -369,7 +369,7 @@ impl Scope<'_> {
             match finding {
                 Finding::Chance => {}
                 Finding::Undecided { needs_new_processes } => {
-                    repetition.get_or_insert_default().needs_new_processes |= needs_new_processes;
+                    undecided_fields.push((at.field, needs_new_processes));
                 }
                 Finding::Regression(kind) => {
                     if kind == DifferenceKind::Reused {
@@ -385,6 +385,6 @@ impl Scope<'_> {
                 }
             }
         }
-        repetition
+        undecided_fields
     }
 }

@@ -108,3 +108,44 @@ fn a_candidate_that_always_has_productions_value_needs_further_rounds_only_once(
     });
     assert_eq!(round_counts, [2, 1]);
 }
+
+const ACCEPTED_VERSION: &str =
+    r#"rule = [{ action = "accept", field = "body.version", reason = "New" }]"#;
+
+/// The candidate always has another `version`, and a wrong amount only in the round with `wrong_round_index`.
+fn describe_intermittent_amount(session: &mut Session, wrong_round_index: Option<u32>) -> String {
+    let execution_count = Cell::new(0);
+    session.describe_service("POST /a", |execution| {
+        let round_index = execution_count.get() / 2;
+        execution_count.update(|count| count + u32::from(execution.is_alone));
+        let is_wrong = execution.is_alone && Some(round_index) == wrong_round_index;
+        let amount = if is_wrong { execution.select(500, 5000) } else { 500 };
+        let body = format!(r#"{{"version":{}}}"#, execution.select(1, 2));
+        respond_ok(&body).with_row("charges", "", &format!("id=1,amount={amount}"))
+    })
+}
+
+#[test]
+fn an_accepted_difference_does_not_clear_an_intermittent_one() {
+    let expected = "not_reproduced; body.version changed (unattributed); charges.amount changed (unattributed)";
+    for wrong_round_index in 0..8 {
+        let mut session = Session::with_rules(ACCEPTED_VERSION);
+        let description = describe_intermittent_amount(&mut session, Some(wrong_round_index));
+        assert_eq!(description, expected);
+        let description = describe_intermittent_amount(&mut session, None);
+        assert_eq!(description, "match; body.version changed (accepted)");
+        let description = describe_intermittent_amount(&mut session, Some(0));
+        assert_eq!(description, expected);
+    }
+}
+
+#[test]
+fn a_mismatch_lists_an_intermittent_difference_beside_the_confirmed_one() {
+    for wrong_round_index in 0..8 {
+        let description =
+            describe_intermittent_amount(&mut Session::new(), Some(wrong_round_index));
+        let mut parts = Vec::from_iter(description.split("; "));
+        parts.sort_unstable();
+        assert_eq!(parts, ["body.version changed", "charges.amount changed", "mismatch"]);
+    }
+}

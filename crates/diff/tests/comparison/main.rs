@@ -19,4 +19,5 @@ mod responses;
 mod rows;
 mod rules;
 mod support;
+mod times;
 mod writes;

@@ -157,6 +157,8 @@ impl Session {
             };
             service(execution).observe(&production.calls)
         };
+        let is_slow = self.has_slow_rounds && round_count % 8 != 1;
+        let [control_latency, candidate_latency] = self.virtual_latencies;
         Round {
             production: production.clone(),
             identifiers: SessionIdentifiers::default(),
@@ -164,8 +166,9 @@ impl Session {
             control: observe(Role::Control),
             input_id,
             has_new_processes: repetition.needs_new_processes,
-            is_clock_exact: !(self.has_slow_rounds && round_count % 8 != 1),
-            virtual_latencies: Some(self.virtual_latencies),
+            is_clock_exact: !is_slow && control_latency == candidate_latency,
+            virtual_latencies: Some(self.virtual_latencies).filter(|_| !is_slow),
+            virtual_duration: Some(control_latency.max(candidate_latency)).filter(|_| !is_slow),
             has_full_wait: repetition.needs_full_wait,
             has_running_clock: repetition.needs_running_clock,
         }
@@ -214,6 +217,8 @@ impl Session {
             candidate: candidate.observe(&production.calls),
             control: control.observe(&production.calls),
             is_clock_exact: false,
+            virtual_latencies: None,
+            virtual_duration: None,
             ..rounds.get_deciding_round().clone()
         };
         self.state = self.comparator.learn_identifiers(&learned_round).messages;

@@ -1,0 +1,56 @@
+//! The sides' times may differ only by what their virtual durations explain.
+
+use std::time::Duration;
+
+use crate::support::*;
+
+/// Production has the control's value. The control has waited for 60 ms, and the candidate for 30 ms.
+fn describe_times(control: &str, candidate: &str) -> String {
+    let virtual_latencies = [60, 30].map(Duration::from_millis);
+    let sides =
+        [control, control, candidate].map(|time| respond_ok(&format!(r#"{{"at":{time}}}"#)));
+    Session { virtual_latencies, ..Session::new() }.describe("POST /a", sides)
+}
+
+#[test]
+fn a_time_matches_within_the_longer_duration_and_one_unit() {
+    let unix_ms = CAPTURE_UNIX_MS + 977;
+    let [earlier_ms, later_ms] = [unix_ms, unix_ms + 60].map(|time| time.to_string());
+    for (control, candidate) in [
+        (r#""2027-03-05T18:20:00.061234+01:00""#, r#""2027-03-05T18:20:00.001234+01:00""#),
+        (r#""2027-03-05T18:20:00.021Z""#, r#""2027-03-05T18:19:59.991Z""#),
+        (r#""2027-03-05T18:20:00Z""#, r#""2027-03-05T18:19:59Z""#),
+        (r#""2027-03-05T18:20:00.000Z""#, r#""2027-03-05T18:19:59.000Z""#),
+        (r#""00:00:00.021""#, r#""23:59:59.991""#),
+        (&later_ms, &earlier_ms),
+    ] {
+        assert_eq!(describe_times(control, candidate), "match", "{candidate}");
+    }
+}
+
+#[test]
+fn a_time_beyond_the_longer_duration_is_a_mismatch() {
+    let unix_ms = CAPTURE_UNIX_MS + 977;
+    let [earlier_ms, later_ms] = [unix_ms, unix_ms + 500].map(|time| time.to_string());
+    for (control, candidate) in [
+        (r#""2027-03-05T18:21:00.061234+01:00""#, r#""2027-03-05T18:20:00.091234+01:00""#),
+        (r#""2027-03-05T18:20:00.561Z""#, r#""2027-03-05T18:20:00.061Z""#),
+        (r#""2027-03-05T18:20:02Z""#, r#""2027-03-05T18:20:00Z""#),
+        (&later_ms, &earlier_ms),
+    ] {
+        assert_eq!(describe_times(control, candidate), "mismatch; body.at changed", "{candidate}");
+    }
+}
+
+#[test]
+fn another_utc_offset_is_a_mismatch() {
+    let description =
+        describe_times(r#""2027-03-05T19:40:00+01:00""#, r#""2027-03-05T10:40:00-08:00""#);
+    assert_eq!(description, "mismatch; body.at changed");
+}
+
+#[test]
+fn production_may_have_another_utc_offset_than_both_sides() {
+    let [local, utc] = [r#""2027-03-05T19:40:00+01:00""#, r#""2027-03-05T18:40:00+00:00""#];
+    assert_field("at", [local, utc, utc], "match");
+}

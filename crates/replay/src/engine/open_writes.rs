@@ -1,0 +1,65 @@
+//! Notices a transaction that has written or locked rows, and that the candidate alone leaves open.
+//!
+//! In production, a later request on that connection would commit it. On a branch it fails after the next reset,
+//! so no round shows its rows.
+
+use foldhash::HashSet;
+use shadowtee_verdict::{Side, UncomparedKind};
+
+use super::executor::{Executor, SideResult};
+use super::pair::ExecutorPair;
+use super::timer_effects::compute_shape;
+use super::window::WindowPlan;
+use crate::ReplayError;
+use crate::context::RunContext;
+use crate::routes::RouteKey;
+use crate::subject::Subject;
+
+fn has_open_write(executor: &Executor) -> bool {
+    executor.instance.stores.branches.iter().any(|branch| branch.has_open_write())
+}
+
+impl ExecutorPair {
+    /// Returns whether the candidate alone has such a transaction after the execution with the results `sides`, and
+    /// counts it as an uncompared effect. `route` is `None` if only timers have fired.
+    pub async fn check_open_write(
+        &self,
+        context: &RunContext,
+        subject: &Subject,
+        route: Option<RouteKey>,
+        sides: &mut [SideResult; 2],
+    ) -> Result<bool, ReplayError> {
+        let [candidate, control] = &self.executors;
+        if !has_open_write(candidate)
+            || has_open_write(control)
+            || sides
+                .iter()
+                .any(|side| side.observation.has_failed() || side.report.unsupported.is_some())
+        {
+            return Ok(false);
+        }
+        // The sides' jobs are not in phase, so one in progress gets `request_timeout` to commit.
+        let (settings, side) = (&context.run.spec.replay, &mut sides[Side::Candidate as usize]);
+        let mut shapes = HashSet::from_iter(side.observation.effects.iter().map(compute_shape));
+        let deadline = side.end_time + settings.request_timeout;
+        while side.end_time < deadline {
+            let plan = WindowPlan::create_exact(settings.call_window);
+            let effects = Box::pin(candidate.run_timers(side.end_time, plan)).await?;
+            side.end_time = side.end_time + settings.call_window;
+            let new_effects = effects.into_iter().filter(|it| shapes.insert(compute_shape(it)));
+            side.observation.effects.extend(new_effects);
+            if !has_open_write(candidate) {
+                return Ok(false);
+            }
+        }
+        let capture = &subject.production.capture;
+        let owner = match route {
+            Some(_) => format!("{} {}", capture.exchange.request.method, capture.route),
+            None => "a job".into(),
+        };
+        let name = format!("a transaction left open by {owner}");
+        let mut summary = context.summary.borrow_mut();
+        summary.add_uncompared_effect(Side::Candidate, UncomparedKind::UnownedWrite, &name, 1);
+        Ok(true)
+    }
+}
