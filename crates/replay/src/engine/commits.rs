@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::ops::Range;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use shadowtee_capture::{ColumnValue, RowChange, RowOperation};
 use shadowtee_diff::{Comparator, Round, RowAgreement};
 use shadowtee_masking::{Action, ColumnType, Masker};
@@ -106,6 +106,14 @@ impl CommitSearch<'_> {
                 continue;
             }
             let is_own = is_own(effect_index);
+            // It cannot be compared, and a state on which the service skips it must not rank higher.
+            if rows.iter().any(|row| row.operation == RowOperation::Omitted)
+                && let Some(index) =
+                    self.history.list_transactions_on(&rows[0].table, self.indexes.clone()).next()
+            {
+                found.own.indexes.extend(is_own.then_some(index));
+                continue;
+            }
             let Some((index, agreement)) = self.find_counterpart(&rows, &found) else {
                 found.own.has_unmatched_write |= is_own;
                 continue;
@@ -196,25 +204,28 @@ impl CommitSearch<'_> {
         rows: &[&RowChange],
         found: &Counterparts,
     ) -> Option<(State, RowAgreement)> {
+        let paired = HashSet::from_iter(found.pairs.iter().map(|pair| pair.1));
+        let is_unpaired = |index: &State| !paired.contains(index);
         let list_similar = || {
             let values = rows.iter().flat_map(|row| row.old_values.iter().chain(&row.new_values));
             let values = values.flatten().chain(found.keys.iter().map(|pair| &pair.0));
             let (values, indexes) = (Vec::from_iter(values.map(String::as_str)), &self.indexes);
-            let ranking =
-                self.history.rank_transactions(indexes.clone(), &values, MAX_COUNTERPART_COUNT);
+            let limit = MAX_COUNTERPART_COUNT + paired.len();
+            let ranking = self.history.rank_transactions(indexes.clone(), &values, limit);
+            let ranking = ranking.into_iter().map(|entry| entry.0).filter(is_unpaired);
             let next = self.history.list_transactions_on(&rows[0].table, indexes.clone());
-            ranking.into_iter().map(|entry| entry.0).chain(next.take(MAX_COUNTERPART_COUNT))
+            (ranking.take(MAX_COUNTERPART_COUNT))
+                .chain(next.filter(is_unpaired).take(MAX_COUNTERPART_COUNT))
         };
         let similar = std::iter::once_with(list_similar).flatten();
-        let mut visited = Vec::from_iter(found.pairs.iter().map(|pair| pair.1));
+        let mut visited = paired.clone();
         // Another request's insert may differ only in a key that the clients chose.
         let rank = |agreement: &RowAgreement| (agreement.difference_count, agreement.keys.len());
         let mut best = None::<(State, RowAgreement)>;
         for index in self.likely_indexes.iter().copied().chain(similar) {
-            if visited.contains(&index) {
+            if !visited.insert(index) {
                 continue;
             }
-            visited.push(index);
             let logged_rows = self.history.get_transaction(index)?.changes.iter().map(|it| &it.row);
             let (comparator, rows) = (self.comparator, rows.iter().copied());
             let agreement =

@@ -7,6 +7,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use std::time::Duration;
 use shadowtee_capture::{RowChange, RowOperation, TableSchema, Timestamp};
 use shadowtee_state::{ChangeHistory, State};
 
-use super::patch::identify_table;
+use super::patch::{TableId, identify_table};
 
 /// The most attempts for one request.
 const MAX_ATTEMPT_COUNT: usize = 32;
@@ -23,6 +24,10 @@ const MAX_ATTEMPT_COUNT: usize = 32;
 const MAX_RANKED_COUNT: usize = 8;
 /// A transaction is taken as a request's own if it has this share of the highest score.
 const MIN_SCORE_RATIO: f32 = 0.5;
+/// The score of a transaction with a value of the request that no other nearby one has.
+const UNIQUE_VALUE_SCORE: f32 = 1.0;
+/// A value identifies a request if fewer nearby transactions than this have it, besides the request's own.
+const MAX_SHARING_COUNT: usize = 4;
 /// A request rarely repeats a transaction that writes this many tables.
 const MIN_UNREPEATED_TABLE_COUNT: usize = 3;
 /// The origin of this many rows of a transaction is looked up.
@@ -99,6 +104,8 @@ pub(super) struct StateSearch {
     may_have_written: bool,
     /// The transactions in flight that share values with the request, likeliest first.
     ranking: Vec<(State, f32)>,
+    /// Those that follow the first [`MAX_RANKED_COUNT`], which are in `ranking`.
+    lower_ranking: Vec<(State, f32)>,
     first_view: View,
     attempts: Vec<Attempt>,
 }
@@ -151,20 +158,21 @@ fn list_creations(history: &ChangeHistory, earliest: State, index: State) -> Vec
     chains.flatten().collect()
 }
 
+fn list_tables(history: &ChangeHistory, index: State) -> BTreeSet<TableId> {
+    let changes = history.get_transaction(index).into_iter().flat_map(|it| &it.changes);
+    BTreeSet::from_iter(changes.map(|change| identify_table(&change.row.table)))
+}
+
 /// Whether `entry` of `ranking` is probably a concurrent request's version of a transaction with a higher score.
 fn is_concurrent_version(
     history: &ChangeHistory,
     ranking: &[(State, f32)],
     entry: (State, f32),
 ) -> bool {
-    let list_tables = |index| {
-        let changes = history.get_transaction(index).into_iter().flat_map(|it| &it.changes);
-        BTreeSet::from_iter(changes.map(|change| identify_table(&change.row.table)))
-    };
     let mut higher = ranking.iter().filter(|other| other.1 > entry.1);
     higher.any(|other| {
-        let tables = list_tables(other.0);
-        tables.len() >= MIN_UNREPEATED_TABLE_COUNT && tables == list_tables(entry.0)
+        let tables = list_tables(history, other.0);
+        tables.len() >= MIN_UNREPEATED_TABLE_COUNT && tables == list_tables(history, entry.0)
     })
 }
 
@@ -178,13 +186,15 @@ impl StateSearch {
         let latest = history.find_state(end + error);
         let min_state = request.min_state.min(latest);
         let earliest = history.find_state(start - error).max(min_state);
-        let ranking = match request.has_safe_method {
+        let mut ranking = match request.has_safe_method {
             true => Vec::new(),
-            false => history.rank_transactions(earliest..latest, request.values, MAX_RANKED_COUNT),
+            false => history.rank_transactions(earliest..latest, request.values, usize::MAX),
         };
+        let lower_ranking = ranking.split_off(ranking.len().min(MAX_RANKED_COUNT));
         let min_score = ranking.first().map_or(0.0, |best| best.1 * MIN_SCORE_RATIO);
         let (mut key_sources, mut first_commit) = (Vec::new(), None);
-        for &entry in ranking.iter().filter(|entry| entry.1 >= min_score) {
+        let unique_entries = lower_ranking.iter().take_while(|entry| entry.1 >= UNIQUE_VALUE_SCORE);
+        for &entry in ranking.iter().chain(unique_entries).filter(|entry| entry.1 >= min_score) {
             let mut commits = list_creations(history, earliest, entry.0);
             commits.push(entry.0);
             first_commit = commits.iter().copied().chain(first_commit).min();
@@ -208,6 +218,7 @@ impl StateSearch {
             latest,
             may_have_written,
             ranking,
+            lower_ranking,
             first_view: View::default(),
             attempts: Vec::new(),
         };
@@ -246,7 +257,7 @@ impl StateSearch {
 
     /// A lesser rank is better. A transaction that is only similar to the control's, and shares no value
     /// with the request, is probably another's.
-    fn rank_attempt(&self, attempt: &Attempt) -> (usize, u8, bool, usize) {
+    fn rank_attempt(&self, attempt: &Attempt) -> (usize, u8, bool, Reverse<usize>, usize) {
         let CommitMatch { indexes, difference_count, has_unmatched_write } = &attempt.commits;
         let is_ranked = self.ranking.iter().any(|entry| indexes.contains(&entry.0));
         let class = match () {
@@ -255,7 +266,15 @@ impl StateSearch {
             () if *difference_count == 0 || is_ranked => 0,
             () => 2,
         };
-        (attempt.distance, class, !attempt.is_reproduced(), *difference_count)
+        // Of two states that reproduce production, the later one has some of the request's commits.
+        let commit_count = if attempt.is_reproduced() { indexes.len() } else { 0 };
+        (
+            attempt.distance,
+            class,
+            !attempt.is_reproduced(),
+            Reverse(commit_count),
+            *difference_count,
+        )
     }
 
     fn get_best(&self) -> &Attempt {
@@ -272,6 +291,11 @@ impl StateSearch {
     pub fn are_writes_verified(&self, history: &ChangeHistory) -> bool {
         let best = self.get_best();
         !best.commits.has_unmatched_write && self.find_writing_view(history, best).is_none()
+    }
+
+    /// Whether it has ended at [`MAX_ATTEMPT_COUNT`] without production's response and calls.
+    pub fn is_truncated(&self) -> bool {
+        self.attempts.len() >= MAX_ATTEMPT_COUNT && self.get_best().distance > 0
     }
 
     /// Returns the next view to attempt, or `None` if none can be better than the best so far.
@@ -292,20 +316,63 @@ impl StateSearch {
         let at_time = |time| View { time, ..best.view.clone() };
         // A request that finds some of its own commits applied takes another path.
         let before_own_commits = best.commits.has_unmatched_write.then_some(self.earliest);
+        // On a busy table, most commits change no row that an attempt has found. Their states come last, since they
+        // can differ only in further rows.
+        let has_other_rows = |state: &State| {
+            let attempts = self.attempts.iter().filter(|it| it.view.early_view.is_none());
+            let mut ranges = attempts.filter_map(|it| it.reads.unchanged_states.as_ref());
+            !ranges.any(|range| range.contains(state))
+        };
+        let list_nearby_states =
+            || std::iter::once_with(|| self.list_nearby_states(history, best)).flatten();
         let mut views = (before_own_commits.into_iter().map(create_view))
             .chain(own_commits)
             .chain(sources.map(create_view))
             .chain(self.list_likely_states(best).map(create_view))
             .chain([self.interval.end, self.interval.start].map(at_time))
-            .chain(self.list_nearby_states(history, best).map(create_view))
-            .chain(self.list_split_views(history, best));
+            .chain(list_nearby_states().filter(has_other_rows).map(create_view))
+            .chain(self.list_split_views(history, best))
+            .chain(list_nearby_states().map(create_view));
         views.find(|view| !self.is_covered(history, view))
     }
 
-    /// If `best` wrote nothing although production may have, returns a likely view that is untested.
+    /// Returns an untested view before the commits that the state of `best` has, and that may be the request's own. An
+    /// idempotent service skips those, and its other writes still have counterparts.
+    fn find_view_before_skipped_commits(
+        &self,
+        history: &ChangeHistory,
+        best: &Attempt,
+    ) -> Option<View> {
+        let own_indexes = &best.commits.indexes;
+        let min_score = 1.0 / (MAX_SHARING_COUNT + own_indexes.len()) as f32;
+        let is_skipped = |&&(index, score): &&(State, f32)| {
+            // A concurrent request on the same route writes the tables that this one has written once.
+            let may_be_own = |table: &TableId| {
+                let writes =
+                    own_indexes.iter().filter(|&&it| list_tables(history, it).contains(table));
+                best.reads.tables.iter().any(|it| identify_table(it) == *table)
+                    && (score >= UNIQUE_VALUE_SCORE || writes.take(2).count() != 1)
+            };
+            index < best.view.state
+                && score >= min_score
+                && list_tables(history, index).iter().any(may_be_own)
+        };
+        let entries = self.ranking.iter().chain(&self.lower_ranking).filter(is_skipped);
+        let mut indexes = Vec::from_iter(entries.map(|entry| entry.0));
+        let state = *indexes.iter().min()?;
+        indexes.extend(own_indexes);
+        indexes.sort_unstable();
+        let is_untested = self.attempts.iter().all(|attempt| attempt.view.state != state);
+        is_untested.then(|| self.create_view(history, state, &indexes))
+    }
+
+    /// If `best` wrote less than production may have, returns a likely view that is untested.
     fn find_writing_view(&self, history: &ChangeHistory, best: &Attempt) -> Option<View> {
+        if !best.is_read_only() {
+            return self.find_view_before_skipped_commits(history, best);
+        }
         let states = self.list_likely_states(best);
-        let states = states.filter(|_| self.may_have_written && best.is_read_only());
+        let states = states.filter(|_| self.may_have_written);
         let mut views = states.map(|state| View { state, ..best.view.clone() });
         let view = views.find(|view| {
             !self.attempts.iter().any(|attempt| attempt.covers_state(history, view.state))

@@ -111,7 +111,8 @@ impl ChangeHistory {
         last_timestamp
     }
 
-    pub(crate) fn byte_count(&self) -> usize {
+    /// An estimate of its memory.
+    pub fn byte_count(&self) -> usize {
         self.byte_count
     }
 

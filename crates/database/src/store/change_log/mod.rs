@@ -72,7 +72,7 @@ impl ChangeLogDescription {
     }
 }
 
-/// One of production's transactions. One of several MiB is split into consecutive parts with the
+/// One of production's transactions. One above 32 MiB is split into consecutive parts with the
 /// same `timestamp`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LoggedTransaction {

@@ -131,7 +131,7 @@ async fn a_log_ends_with_its_writer_unless_that_has_paused() {
 }
 
 #[tokio::test]
-async fn staged_parts_get_the_timestamp_of_their_commit() {
+async fn staged_parts_form_one_transaction_with_the_timestamp_of_their_commit() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_store(directory.path());
     let mut writer = store.open_change_log_writer(Timestamp(10)).unwrap();
@@ -142,7 +142,24 @@ async fn staged_parts_get_the_timestamp_of_their_commit() {
     }
     append_transactions(&mut writer, &[11], 3);
     let batch = open_reader(&store, 10).read_batch().await.unwrap();
-    assert_eq!(batch.transactions, [1, 2, 3].map(|byte_count| create_transaction(11, byte_count)));
+    let changes = [1, 2, 3].map(|byte_count| create_transaction(11, byte_count).changes).concat();
+    assert_eq!(batch.transactions, [LoggedTransaction { changes, ..create_transaction(11, 0) }]);
+}
+
+#[tokio::test]
+async fn a_transaction_above_the_record_limit_is_split_and_loses_no_change() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let mut writer = store.open_change_log_writer(Timestamp(10)).unwrap();
+    for _ in 0..5 {
+        writer.stage_changes(&create_transaction(0, 8 << 20).changes).unwrap();
+    }
+    append_transactions(&mut writer, &[11], 3);
+    let (mut reader, mut change_counts) = (open_reader(&store, 10), Vec::new());
+    while let transactions @ [_, ..] = &reader.read_batch().await.unwrap().transactions[..] {
+        change_counts.extend(transactions.iter().map(|it| it.changes.len()));
+    }
+    assert_eq!(change_counts, [4, 2]);
 }
 
 #[test]

@@ -8,6 +8,18 @@ use std::sync::Arc;
 
 use super::*;
 
+/// Each record is a state, and is held in memory whole. This is twice the size to which a side's transaction is compared.
+const MAX_TRANSACTION_BYTES: usize = 32 << 20;
+
+/// Concatenates `lists` in postcard, each of which is its length and then its elements.
+fn join_lists(lists: Vec<Bytes>) -> postcard::Result<Bytes> {
+    let lists = lists.iter().map(|list| postcard::take_from_bytes::<usize>(list));
+    let lists = lists.collect::<postcard::Result<Vec<_>>>()?;
+    let mut joined = postcard::to_stdvec(&lists.iter().map(|list| list.0).sum::<usize>())?;
+    lists.iter().for_each(|list| joined.extend_from_slice(list.1));
+    Ok(joined.into())
+}
+
 /// Appends to one segment. Dropping it ends the log, and it must be dropped after an error. An error of its disk
 /// [abandons](SnapshotStore::abandon_change_log) the log instead.
 pub struct ChangeLogWriter {
@@ -79,23 +91,38 @@ impl ChangeLogWriter {
         self.staged_parts = None;
     }
 
-    /// Appends the staged parts and `transaction`, unless that has no change.
+    /// Appends the staged parts and `transaction` as one record, unless they have no change. A record ends with the
+    /// part that reaches [`MAX_TRANSACTION_BYTES`].
     pub fn append_transaction(&mut self, transaction: &LoggedTransaction) -> Result<()> {
-        let &LoggedTransaction { timestamp, time_error, .. } = transaction;
+        let (mut parts, mut byte_count) = (Vec::new(), 0);
         if let Some((mut file, lengths)) = self.staged_parts.take() {
             file.rewind().map_err(|error| self.abandon_log(error))?;
             for length in lengths {
                 let mut part = vec![0; length];
                 file.read_exact(&mut part).map_err(|error| self.abandon_log(error))?;
-                let changes = part.into();
-                self.append_record(&Record::Transaction { timestamp, time_error, changes })?;
-                self.write_buffer()?;
+                parts.push(part.into());
+                byte_count += length;
+                if byte_count >= MAX_TRANSACTION_BYTES {
+                    self.append_parts(transaction, std::mem::take(&mut parts))?;
+                    self.write_buffer()?;
+                    byte_count = 0;
+                }
             }
         }
-        if transaction.changes.is_empty() {
-            return Ok(());
+        if !transaction.changes.is_empty() {
+            parts.push(self.encode_changes(&transaction.changes)?);
         }
-        let changes = self.encode_changes(&transaction.changes)?;
+        self.append_parts(transaction, parts)
+    }
+
+    /// Appends one record with the times of `transaction` and the encoded changes of all `parts`, if there is any.
+    fn append_parts(&mut self, transaction: &LoggedTransaction, parts: Vec<Bytes>) -> Result<()> {
+        let changes = match &parts[..] {
+            [] => return Ok(()),
+            [part] => part.clone(),
+            _ => join_lists(parts).map_err(|error| to_error(&self.segment, error))?,
+        };
+        let &LoggedTransaction { timestamp, time_error, .. } = transaction;
         self.append_record(&Record::Transaction { timestamp, time_error, changes })
     }
 

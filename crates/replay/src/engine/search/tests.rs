@@ -183,3 +183,41 @@ fn a_read_finds_the_update_of_its_row_among_equal_updates_of_others() {
     });
     assert_eq!((view.state, search.attempt_count()), (0, 2));
 }
+
+/// Returns the best state and the number of attempts for an idempotent request whose commits are all of `rows`.
+fn search_idempotent_inserts(rows: &[String], values: &[&str]) -> (State, usize) {
+    let history = build_history(&Vec::from_iter(rows.iter().map(|row| ("", &**row))));
+    let (search, view) = run_search(&history, &describe_write(5..900, values), |attempt| {
+        attempt.commits.indexes.extend(attempt.view.state..rows.len());
+    });
+    assert!(search.are_writes_verified(&history));
+    (view.state, search.attempt_count())
+}
+
+#[test]
+fn the_first_view_precedes_all_of_many_commits() {
+    let ids = Vec::from_iter((700..740).map(|id| id.to_string()));
+    let format_row = |(index, id)| format!("{id} 5 {}", if index < 30 { "usual" } else { "rare" });
+    let values = Vec::from_iter(ids.iter().map(String::as_str).chain(["usual", "rare"]));
+    let rows = Vec::from_iter(ids.iter().enumerate().map(format_row));
+    assert_eq!(search_idempotent_inserts(&rows, &values), (0, 1));
+}
+
+#[test]
+fn a_first_commit_that_shares_few_values_with_its_request_is_not_skipped() {
+    let rows = ["701 5 plain", "702 988 green/large"].map(String::from);
+    assert_eq!(search_idempotent_inserts(&rows, &["701", "702", "988", "green", "large"]), (0, 2));
+}
+
+#[test]
+fn commits_of_other_rows_do_not_displace_a_split_view() {
+    let rows = Vec::from_iter((100..170).map(|id| format!("{id} 5 open")));
+    let history = build_history(&Vec::from_iter(rows.iter().map(|row| ("", &**row))));
+    let request = SearchRequest { has_safe_method: true, ..describe_write(5..705, &[]) };
+    let (search, _) = run_search(&history, &request, |attempt| {
+        attempt.reads.unchanged_states =
+            Some(if attempt.view.state > 60 { 61..=70 } else { 0..=60 });
+        attempt.distance = usize::from(attempt.view.early_view != Some((0, 2)));
+    });
+    assert!(search.is_reproduced() && !search.is_truncated());
+}
