@@ -24,8 +24,8 @@ pub enum Message<'a> {
     },
     /// An insert, update or delete.
     Row(RowMessage<'a>),
-    /// A truncation of these tables.
-    Truncate(Vec<TableName<'a>>),
+    /// A truncation of these tables, and whether it has restarted their sequences.
+    Truncate(Vec<TableName<'a>>, bool),
     /// A call of `pg_logical_emit_message`.
     Marker {
         /// Its prefix.
@@ -138,7 +138,7 @@ impl<'a> Parser<'a> {
                 tables.push(self.parse_table_name()?);
             }
             self.expect(": TRUNCATE:")?;
-            return Some(Message::Truncate(tables));
+            return Some(Message::Truncate(tables, self.skip(" restart_seqs")));
         };
         let new_fields = self.parse_fields()?;
         let row = RowMessage { table, operation, old_fields, new_fields };

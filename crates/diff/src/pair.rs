@@ -12,7 +12,7 @@ use shadowtee_masking::split_words;
 use shadowtee_verdict::{Channel, DifferenceKind, Side};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::body::{Format, decode};
+use crate::body::{Format, WHITESPACE_SUFFIX, decode};
 use crate::channel::{
     SHARED_CALL_SUFFIX, is_call_marker, is_request_count, is_side_only_field,
     is_unaccepted_encoding,
@@ -311,6 +311,7 @@ impl<'a> Pair<'a> {
             false if is_unaccepted_encoding(field) => {
                 !is_with_production && *kind == DifferenceKind::Extra
             }
+            false if field.ends_with(WHITESPACE_SUFFIX) => !is_with_production,
             // The header's own field has its presence.
             false if is_side_only_field(field) => {
                 !is_with_production
@@ -587,6 +588,7 @@ pub(crate) fn has_production_value(channel: Channel, field: &str) -> bool {
     channel.is_captured()
         && !field.contains(CLAIMS_SUFFIX)
         && !field.ends_with(VERIFIED_SUFFIX)
+        && !field.ends_with(WHITESPACE_SUFFIX)
         && !field.contains(SHARED_CALL_SUFFIX)
         && field != ETAG_FIELD
         && !is_side_only_field(field)

@@ -272,8 +272,12 @@ impl ChangeStream {
                 transaction.changes.extend(change);
                 transaction.byte_count += byte_count;
             }
-            Message::Truncate(names) => {
+            Message::Truncate(names, restarts_sequences) => {
                 let changes = self.tables.convert_truncation(&self.client, &names).await?;
+                let restarted = changes.iter().filter(|_| restarts_sequences);
+                transaction
+                    .events
+                    .extend(restarted.map(|it| DatabaseEvent::from_restart(&it.table)));
                 transaction.changes.extend(changes);
                 transaction.byte_count += byte_count;
             }

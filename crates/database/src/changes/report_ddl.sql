@@ -55,9 +55,11 @@ LOOP
 END LOOP;
 
 CREATE FUNCTION pg_catalog.shadowtee_report_ddl() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog SET timezone = 'UTC' AS $$
 DECLARE
     call_stack text;
+    refreshed record;
+    checksum text := 'unpopulated';
     objects text[];
 BEGIN
     GET DIAGNOSTICS call_stack = PG_CONTEXT;
@@ -65,8 +67,17 @@ BEGIN
         RETURN;
     ELSIF tg_tag = 'REFRESH MATERIALIZED VIEW' THEN
         IF tg_event = 'ddl_command_end' THEN
-            PERFORM pg_logical_emit_message(true, 'shadowtee_refresh ' || object_identity, text '')
-            FROM pg_event_trigger_ddl_commands() WHERE command_tag = tg_tag;
+            FOR refreshed IN
+                SELECT object_identity, relispopulated
+                FROM pg_event_trigger_ddl_commands() JOIN pg_class ON pg_class.oid = objid
+                WHERE command_tag = tg_tag
+            LOOP
+                IF refreshed.relispopulated THEN
+                    EXECUTE format('SELECT md5(coalesce(sum(hashtextextended(ROW(source.*)::text, 0)), 0)::text)
+                                    FROM %s AS source', refreshed.object_identity) INTO checksum;
+                END IF;
+                PERFORM pg_logical_emit_message(true, 'shadowtee_refresh ' || refreshed.object_identity, checksum);
+            END LOOP;
         END IF;
         RETURN;
     ELSIF tg_event = 'ddl_command_end' THEN

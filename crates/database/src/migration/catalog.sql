@@ -27,6 +27,21 @@ WITH namespace AS (
     SELECT pg_proc.*, 'function ' || prefix || proname || '(' || oidvectortypes(proargtypes) || ')' AS name
     FROM pg_proc JOIN namespace ON namespace.oid = pronamespace
     WHERE ('pg_proc'::regclass::oid, pg_proc.oid) NOT IN (SELECT * FROM extension_member)
+), other_object (classid, objid, definition) AS (
+    SELECT tableoid, oid, to_jsonb(pg_cast) FROM pg_cast WHERE oid >= 16384
+    UNION ALL SELECT tableoid, oid, to_jsonb(pg_collation) FROM pg_collation WHERE oid >= 16384
+    UNION ALL SELECT tableoid, oid, to_jsonb(pg_conversion) FROM pg_conversion WHERE oid >= 16384
+    UNION ALL SELECT tableoid, oid, to_jsonb(pg_default_acl) FROM pg_default_acl
+    UNION ALL SELECT tableoid, oid, to_jsonb(pg_foreign_server) FROM pg_foreign_server
+    UNION ALL SELECT tableoid, oid, to_jsonb(pg_opclass) FROM pg_opclass WHERE oid >= 16384
+    UNION ALL SELECT tableoid, oid, to_jsonb(pg_operator) FROM pg_operator WHERE oid >= 16384
+    UNION ALL SELECT tableoid, oid, to_jsonb(pg_publication) FROM pg_publication
+    UNION ALL SELECT tableoid, oid, to_jsonb(pg_publication_rel) FROM pg_publication_rel
+    UNION ALL SELECT tableoid, oid, to_jsonb(pg_ts_dict) FROM pg_ts_dict WHERE oid >= 16384
+    UNION ALL SELECT tableoid, oid, to_jsonb(pg_ts_config) || jsonb_build_object('mappings', ARRAY(
+                  SELECT (maptokentype, mapdict)::text FROM pg_ts_config_map
+                  WHERE mapcfg = pg_ts_config.oid ORDER BY maptokentype, mapseqno))
+              FROM pg_ts_config
 ), access_list (name, owner, entries) AS (
     SELECT name, relowner,
            coalesce(relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner))
@@ -73,7 +88,7 @@ WITH namespace AS (
                      (SELECT 'COLLATE ' || collname FROM pg_collation
                       WHERE oid = attcollation AND collname <> 'default'),
                      CASE WHEN attnotnull THEN 'NOT NULL' END,
-                     CASE WHEN attidentity <> '' THEN 'IDENTITY' END,
+                     CASE attidentity WHEN 'd' THEN 'IDENTITY' WHEN 'a' THEN 'ALWAYS IDENTITY' END,
                      CASE WHEN attgenerated <> '' THEN 'GENERATED' END,
                      'DEFAULT ' || pg_get_expr(adbin, adrelid)),
            attnum::text, NULL,
@@ -88,7 +103,11 @@ WITH namespace AS (
                    WHERE tgconstraint = pg_constraint.oid AND tgenabled <> 'O')),
            NULL, NULL,
            ARRAY(SELECT 'column ' || path || '.' || attname FROM pg_attribute
-                 WHERE attrelid = conrelid AND attnum = ANY (conkey) AND attnum > 0)
+                 WHERE attrelid = conrelid AND attnum > 0
+                   -- `conkey` has 0 for an expression of an exclusion constraint.
+                   AND (attnum = ANY (conkey) OR contype = 'x' AND attnum IN (
+                       SELECT refobjsubid FROM pg_depend
+                       WHERE classid = 'pg_class'::regclass AND objid = conindid AND refobjid = conrelid)))
     FROM pg_constraint LEFT JOIN relation ON relation.oid = conrelid
                        LEFT JOIN type ON type.oid = contypid
     WHERE contype NOT IN ('n', 't') AND coalesce(relation.name, type.name) IS NOT NULL
@@ -142,6 +161,10 @@ WITH namespace AS (
            proowner || CASE prokind WHEN 'a' THEN '' ELSE md5(pg_get_functiondef(oid)) END,
            NULL, NULL, NULL
     FROM routine
+  UNION ALL
+    SELECT identified.type || ' ' || identified.identity, NULL, (definition - 'oid')::text, NULL, NULL, NULL
+    FROM other_object, pg_identify_object(classid, objid, 0) AS identified
+    WHERE (classid, objid) NOT IN (SELECT * FROM extension_member)
   UNION ALL
     SELECT 'event trigger ' || evtname, NULL, (evtevent, evtfoid, evtenabled, evttags)::text,
            NULL, NULL, '{}'

@@ -30,10 +30,16 @@ const READ_CHANGES: &str = "
     WHERE substring(data FOR 6) = 'table '";
 const DROP_SLOT: &str =
     "SELECT pg_drop_replication_slot('shadowtee_migration_' || pg_backend_pid())";
+/// A query of a table also returns the rows of those that inherit from it, as partitions do.
 const FIND_PARTITION_ROOT: &str = "
+    WITH RECURSIVE ancestor (id, depth) AS (
+        SELECT to_regclass(format('%I.%I', $1::text, $2::text))::oid, 0
+        UNION ALL
+        SELECT inhparent, depth + 1 FROM ancestor JOIN pg_inherits ON inhrelid = id AND inhseqno = 1
+    )
     SELECT nspname::text, relname::text
-    FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
-    WHERE pg_class.oid = pg_partition_root(to_regclass(format('%I.%I', $1::text, $2::text)))";
+    FROM ancestor JOIN pg_class ON pg_class.oid = id JOIN pg_namespace ON pg_namespace.oid = relnamespace
+    ORDER BY depth DESC LIMIT 1";
 
 /// The tables in which migration tools record what they have applied. Every migration writes one.
 const HISTORY_TABLES: [&str; 22] = [
@@ -176,7 +182,7 @@ impl DatabaseObserver {
         Ok(row_counts)
     }
 
-    /// Returns the schema and name of the partitioned table, or `table` if that is no partition.
+    /// Returns the schema and name of the topmost table that `table` inherits from, or of itself.
     async fn find_partition_root(&self, table: (String, String)) -> Result<(String, String)> {
         let result = self.client.query_opt(FIND_PARTITION_ROOT, &[&table.0, &table.1]).await;
         let row = result.describe_sql(format_args!("find the partition root of {}", table.1))?;

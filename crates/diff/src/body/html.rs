@@ -11,6 +11,19 @@ use crate::value::{Member, Value};
 /// No part of a field, so that a rule holds wherever its element is.
 pub(crate) const CHILDREN_KEY: &str = "(children)";
 
+/// Follows a tag's name in the field of the white space of its text, where that is content. Only the sides are
+/// compared there, since production's tag may be masked.
+pub(crate) const WHITESPACE_SUFFIX: &str = "(whitespace)";
+const PREFORMATTED_TAGS: [&str; 3] = ["pre", "script", "textarea"];
+
+/// Returns the runs of white space in `piece`, except single spaces.
+fn list_whitespace(piece: &str) -> String {
+    let runs = piece.split(|character: char| !character.is_ascii_whitespace());
+    // A parser of HTML converts CRLF to LF.
+    let runs = runs.filter(|run| !matches!(*run, "" | " ")).map(|run| run.replace("\r\n", "\n"));
+    runs.map(|run| run.escape_debug().to_string().replace(' ', "_")).collect::<Vec<_>>().join("|")
+}
+
 fn get_tag_name(tag: &str) -> &str {
     let tag = tag.trim_start_matches(['<', '/', '!']);
     &tag[..tag.bytes().take_while(u8::is_ascii_alphanumeric).count()]
@@ -27,11 +40,11 @@ fn collapse_whitespace(piece: &str) -> Cow<'_, str> {
 pub(super) fn parse_html(text: &str) -> Value<'_> {
     let pieces = text.split_inclusive('>').flat_map(|piece| {
         let (content, tag) = piece.split_at(piece.find('<').unwrap_or(0));
-        [content.trim(), tag.trim()]
+        [content, tag]
     });
     // The name of each start tag that may still end, and its index in `nodes`.
     let (mut nodes, mut open_tags, mut name) = (Vec::new(), Vec::<(&str, usize)>::new(), "");
-    for piece in pieces.filter(|piece| !piece.is_empty()) {
+    for (piece, untrimmed) in pieces.map(|it| (it.trim(), it)).filter(|it| !it.0.is_empty()) {
         if piece.starts_with('<') {
             name = get_tag_name(piece);
         }
@@ -47,7 +60,15 @@ pub(super) fn parse_html(text: &str) -> Value<'_> {
         } else if piece.starts_with('<') && open_tags.len() < MAX_DEPTH / 2 {
             open_tags.push((name, nodes.len()));
         }
-        nodes.push(Value::Object(vec![(name.into(), Value::String(collapse_whitespace(piece)))]));
+        let mut members = vec![(name.into(), Value::String(collapse_whitespace(piece)))];
+        let is_preformatted =
+            |name: &str| PREFORMATTED_TAGS.iter().any(|it| it.eq_ignore_ascii_case(name));
+        if !piece.starts_with('<') && open_tags.iter().any(|tag| is_preformatted(tag.0)) {
+            let whitespace = Some(list_whitespace(untrimmed)).filter(|text| !text.is_empty());
+            let key = || format!("{name}.{WHITESPACE_SUFFIX}").into();
+            members.extend(whitespace.map(|text| (key(), Value::String(text.into()))));
+        }
+        nodes.push(Value::Object(members));
     }
     Value::Array(nodes)
 }

@@ -14,7 +14,7 @@ use shadowtee_codec::{CodecError, MAX_DEPTH};
 
 pub(crate) use self::editable::EditableBody;
 pub(crate) use self::elide::elide_json_bodies;
-pub(crate) use self::html::{format_selector, split_element};
+pub(crate) use self::html::{WHITESPACE_SUFFIX, format_selector, split_element};
 pub(crate) use self::json::{parse_json, parse_owned_json};
 use crate::value::{Member, Value};
 

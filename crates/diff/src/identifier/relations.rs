@@ -1,5 +1,7 @@
 //! Checks that the random values of one request are related alike on both sides.
 
+use std::borrow::Cow;
+
 use foldhash::HashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -8,6 +10,17 @@ const MIN_CONTAINED_LENGTH: usize = 8;
 /// Each further value is searched for only in this many, and they in it.
 const MAX_CONTAINER_COUNT: usize = 64;
 const MAX_CONTAINER_LENGTH: usize = 1024;
+const UUID_DIGIT_COUNT: usize = 32;
+
+/// Returns `value` in lower case and without hyphens, if it is long enough to contain a UUID.
+fn normalize_spelling(value: &str) -> Cow<'_, str> {
+    match value.len() {
+        UUID_DIGIT_COUNT..=MAX_CONTAINER_LENGTH => {
+            value.replace('-', "").to_ascii_lowercase().into()
+        }
+        _ => value.into(),
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct ValueRelations {
@@ -20,6 +33,8 @@ impl ValueRelations {
     /// Adds the two sides' `values` of one field. Returns false if only one of them equals an earlier value
     /// of its side, contains it or is contained in it, as a token is in `order-TOKEN`.
     pub(crate) fn add_values(&mut self, values: [&str; 2]) -> bool {
+        let values = values.map(normalize_spelling);
+        let values = values.each_ref().map(|value| &**value);
         let hashes = values.map(|value| xxh3_64(value.as_bytes()));
         let has_same_counterpart = |side: usize| {
             let other = hashes[1 - side];

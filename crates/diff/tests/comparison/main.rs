@@ -18,6 +18,7 @@ mod random_parts;
 mod responses;
 mod rows;
 mod rules;
+mod spellings;
 mod support;
 mod times;
 mod writes;

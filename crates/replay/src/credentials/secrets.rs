@@ -24,7 +24,7 @@ impl KnownSecrets {
     /// although each service has its own value for it.
     pub fn new(services: &[ServiceConfig]) -> Self {
         let (mut keys, mut indexes) = (Vec::new(), HashMap::default());
-        for (name, value) in services.iter().flat_map(|service| &service.environment) {
+        for (name, value) in services.iter().flat_map(ServiceConfig::iter_environments).flatten() {
             let next_index = indexes.len();
             let index = *indexes.entry(name).or_insert(next_index);
             let forms = [

@@ -15,7 +15,7 @@ const RESERVED_IN_PATH: &AsciiSet = &RESERVED.remove(b'/');
 /// Marks `call`, which must be as it was sent, if it has a signature that no variable of `service` verifies.
 /// Only a mark that the control's call lacks is a difference.
 pub(crate) fn mark_invalid_signature(call: &mut Request, service: &ServiceConfig) {
-    let secrets = service.environment.values().map(String::as_str);
+    let secrets = service.iter_environments().flat_map(|it| it.values()).map(String::as_str);
     if verify_signature(call, secrets) == Some(false) {
         call.headers.push(INVALID_SIGNATURE, b"true");
     }

@@ -46,10 +46,11 @@ fn format_structure(part: &ParsedMail) -> String {
     }
 }
 
-/// Returns the content of `part` without its transfer encoding. Text is converted to UTF-8.
+/// Returns the content of `part` without its transfer encoding. A body with a charset is converted to UTF-8.
+/// The recipient saves an attachment's bytes.
 fn build_content(part: &ParsedMail, is_body: bool) -> Result<WriteValue, MailParseError> {
     let media_type = &part.ctype.mimetype;
-    let is_text = media_type.starts_with("text/") && part.ctype.params.contains_key("charset");
+    let is_text = is_body && part.ctype.params.contains_key("charset");
     let bytes = if is_text { part.get_body()?.into_bytes() } else { part.get_body_raw()? };
     // The transfer encoding decides a body's line terminators, and whether the last line has one.
     let bytes = match str::from_utf8(&bytes) {
@@ -82,6 +83,15 @@ fn decode_message(content: &[u8]) -> Result<Parts, MailParseError> {
         let parameters = (part.ctype.params.iter().chain(&disposition.params))
             .filter(|(name, _)| *name != "charset")
             .map(|(name, value)| (name.clone(), build_text(value)));
+        // Text without a charset is US-ASCII, by RFC 2046.
+        let charset = match part.ctype.params.get("charset") {
+            Some(_) if body_name.is_some() => None,
+            _ if !part.ctype.mimetype.starts_with("text/") || part.get_body_raw()?.is_ascii() => {
+                None
+            }
+            charset => Some(charset.map_or("us-ascii".into(), |it| it.to_ascii_lowercase())),
+        };
+        let parameters = parameters.chain(charset.map(|it| ("charset".into(), build_text(it))));
         let own_headers = if std::ptr::eq(part, &message) { &[] } else { &part.headers[..] };
         let mut members = vec![
             ("content".into(), build_content(part, body_name.is_some())?),
@@ -135,6 +145,20 @@ mod tests {
         Content-Disposition: attachment; filename=a.pdf\r\n\r\nPDF\r\n--a--\r\n";
 
     #[test]
+    fn an_attachment_is_compared_by_its_bytes_and_charset() {
+        let decode_attachment = |charset: &str, content: &str| {
+            let head =
+                format!("Content-Type: text/csv{charset}\r\nContent-Disposition: attachment");
+            decode_message(format!("{head}\r\n\r\n{content}").as_bytes()).unwrap()
+        };
+        let expected = decode_attachment("; charset=utf-8", "\u{feff}Café");
+        assert_eq!(decode_attachment("; charset=UTF-8", "\u{feff}Café"), expected);
+        assert_ne!(decode_attachment("; charset=utf-8", "Café"), expected);
+        assert_ne!(decode_attachment("", "\u{feff}Café"), expected);
+        assert_eq!(decode_attachment("", "Tea"), decode_attachment("; charset=utf-8", "Tea"));
+    }
+
+    #[test]
     fn only_the_decoded_content_of_a_message_counts() {
         let expected = decode_message(MESSAGE.as_bytes()).unwrap();
         let latin_text =
@@ -146,6 +170,7 @@ mod tests {
             ("utf-8\r\n\r\nTotal: 12 £", latin_text, true),
             ("\r\nPDF", "Content-Transfer-Encoding: base64\r\n\r\nUERG", true),
             ("charset=utf-8", "charset=latin1", false),
+            ("; charset=utf-8", "", false),
             ("Date: 1", "Reply-To: a@a.test", false),
             ("mixed", "alternative", false),
             ("12 £", "13 £", false),

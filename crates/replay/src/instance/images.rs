@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shadowtee_capture::{GenerationId, RunId};
+use shadowtee_diff::Effect;
 use tokio::sync::OnceCell;
 
 use super::store::StoreImage;
@@ -17,7 +18,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(90);
 type ImageKey = (RunId, GenerationId, Option<String>);
 /// One image for each store of a generation.
 pub(super) type Images = Vec<Arc<dyn StoreImage>>;
-pub(super) type ImageCell = OnceCell<Images>;
+/// The images, and the calls, messages and refusals of the migration that made them.
+pub(super) type ImageCell = OnceCell<(Images, Vec<Effect>)>;
 
 /// Each image, and when it was last seen in use.
 #[derive(Default)]

@@ -31,6 +31,8 @@ pub(crate) struct Stores {
 /// The image of each store after one side's migration. The worker keeps them while this exists.
 pub(crate) struct SideImages {
     pub images: Vec<Arc<dyn StoreImage>>,
+    /// What the migration did outside the stores.
+    pub migration_effects: Vec<Effect>,
     _cells: [Arc<ImageCell>; 2],
 }
 
@@ -51,19 +53,21 @@ impl SideImages {
             result => result.map_err(|error| launcher.to_startup_error(&error))?,
         };
         let base_cell = host.images.get_cell((run, generation.id, None));
-        let open = async || open_images(launcher, &snapshot, config).await.map_err(to_error);
-        let mut images = base_cell.get_or_try_init(open).await?;
+        let open = async || Ok((open_images(launcher, &snapshot, config).await?, Vec::new()));
+        let mut content = base_cell.get_or_try_init(open).await.map_err(to_error)?;
         let service = launcher.service;
         let migrated_cell = host.images.get_cell((run, generation.id, Some(service.name.clone())));
         if !service.config.migration_command.is_empty() {
-            images = migrated_cell.get_or_try_init(|| migrate_images(launcher, images)).await?;
+            content =
+                migrated_cell.get_or_try_init(|| migrate_images(launcher, &content.0)).await?;
             let summary = &mut launcher.context.summary.borrow_mut();
-            for effect in images.iter().flat_map(|image| image.migration_effects()) {
+            for effect in content.0.iter().flat_map(|image| image.migration_effects()) {
                 add_migration_effect(summary, launcher.side, effect);
                 launcher.context.local_inputs.iter().for_each(|it| it.record_reads(&[], true));
             }
         }
-        Ok(Self { images: images.clone(), _cells: [migrated_cell.clone(), base_cell.clone()] })
+        let (images, migration_effects) = content.clone();
+        Ok(Self { images, migration_effects, _cells: [migrated_cell.clone(), base_cell.clone()] })
     }
 }
 
@@ -164,8 +168,13 @@ async fn open_images(
     Ok(images)
 }
 
-/// Runs the service's migration on a copy of `images`, in a sandbox of its own.
-async fn migrate_images(launcher: &Launcher<'_>, images: &Images) -> Result<Images, ReplayError> {
+/// Runs the service's migration on a copy of `images`, in a sandbox of its own. Also returns what it did outside them.
+async fn migrate_images(
+    launcher: &Launcher<'_>,
+    images: &Images,
+) -> Result<(Images, Vec<Effect>), ReplayError> {
+    // The recorder of `launcher` may be an executor's.
+    let launcher = &Launcher::new(launcher.context, launcher.side, launcher.start_time);
     let to_error = |error: StoreError| launcher.to_startup_error(&error);
     let (host, started_at) = (&launcher.context.host, Instant::now());
     let served = launcher.create_sandbox(false).await?;
@@ -182,7 +191,7 @@ async fn migrate_images(launcher: &Launcher<'_>, images: &Images) -> Result<Imag
         launcher.service.name,
         started_at.elapsed()
     );
-    Ok(images)
+    Ok((images, launcher.recorder.take_unowned_effects()))
 }
 
 /// Every user of a migrated image calls this, as the one that migrated it may never commit.

@@ -308,6 +308,8 @@ async fn check_events(programs: &Programs) {
     let shadow = fixture.start_shadow().await;
     let mut stream = shadow.database.get_first_database().open_change_stream().await.unwrap();
     let client = shadow.connect().await;
+    let checksum = client.query_one("SELECT md5(hashtextextended('(1)', 0)::text)", &[]).await;
+    let refresh = format!("refresh public.totals {}", checksum.unwrap().get::<_, &str>(0));
     for (statement, expected) in [
         (
             "SELECT pg_notify('paid', id) FROM unnest('{7,7,8}'::text[]) id",
@@ -325,8 +327,9 @@ async fn check_events(programs: &Programs) {
         ("SELECT nextval('numbers')", &[]),
         ("SELECT pg_logical_emit_message(true, 'outbox', text 'a')", &["message outbox a"]),
         ("SELECT pg_logical_emit_message(false, 'outbox', text 'b')", &["message outbox b"]),
-        ("REFRESH MATERIALIZED VIEW totals", &["refresh public.totals -"]),
-        ("REFRESH MATERIALIZED VIEW CONCURRENTLY totals", &["refresh public.totals -"]),
+        ("REFRESH MATERIALIZED VIEW totals", &[&refresh]),
+        ("REFRESH MATERIALIZED VIEW CONCURRENTLY totals", &[&refresh]),
+        ("REFRESH MATERIALIZED VIEW totals WITH NO DATA", &["refresh public.totals unpopulated"]),
     ] {
         query_text(&client, statement).await;
         let batch = stream.read_committed().await.unwrap();

@@ -163,7 +163,16 @@ async fn an_execution_reports_its_net_changes_which_an_undo_reverts() {
             (&["LTRIM missing 0 9"], "missing: arguments=[0 9] type=none"),
             (&["LREM list 0 z"], "list: removed=[z]"),
             (&["LREM list 0 c", "RPUSH list c;LREM list 0 c"], "list: removed=[c]"),
-            (&["EXPIRE text 5 NX", "LTRIM list 0 9", "PERSIST hash", "SPOP missing"], ""),
+            (&["EXPIRE text 5 NX", "PERSIST hash", "SPOP missing"], ""),
+            (
+                &["LTRIM list 0 9", "LTRIM list 0 9;LTRIM list 0 9"],
+                "cache ltrim list: command=ltrim arguments=[0 9]",
+            ),
+            (
+                &["ZREMRANGEBYSCORE zset 7 9"],
+                "cache zremrangebyscore zset: command=zremrangebyscore arguments=[7 9]",
+            ),
+            (&["DEL new;SET new a", "SET new a"], "new: type=string value=a"),
             (
                 &["EXPIRE new 5;SETEX new 60 b", "SETEX new 60 b;EXPIRE new 5 NX"],
                 "new: type=string value=b ttl_ms=60000",
@@ -172,7 +181,11 @@ async fn an_execution_reports_its_net_changes_which_an_undo_reverts() {
             (&["SADD new b a", "SADD new a b"], "new: type=set added=[a b]"),
             (&["DEL missing text", "DEL missing;DEL text"], "missing: type=none; text: type=none"),
             (&["SREM missing a"], "missing: removed=[a] type=none"),
-            (&["DEL new;SADD new a", "SADD new a"], "new: type=set added=[a]"),
+            (&["SADD new a"], "new: type=set added=[a]"),
+            (
+                &["DEL new;SADD new a", "UNLINK new;SADD new a"],
+                "cache del new: command=del; new: type=set added=[a]",
+            ),
             (&["COPY set other DB 2"], "cache/2 write other: type=set added=[a]"),
             (&["MOVE set 3"], "set: type=none; cache/3 write set: type=set added=[a]"),
         ] {

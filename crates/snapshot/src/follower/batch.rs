@@ -49,7 +49,7 @@ impl Batch<Bytes> {
                     .map_err(|_| Diverged("a change is not valid UTF-8".into()))?;
                 match parse_message(text).map_err(|error| Diverged(error.to_string()))? {
                     Message::Row(row) => changes.extend(masker.mask_row(row)?),
-                    Message::Truncate(names) => {
+                    Message::Truncate(names, _) => {
                         let (truncations, oids) =
                             masker.convert_truncation(&names).map_err(Diverged)?;
                         changes.extend(truncations);

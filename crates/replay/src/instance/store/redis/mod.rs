@@ -251,10 +251,15 @@ impl RedisStore {
         for (key, entry) in keys.iter().zip(self.server.read_entries(&keys).await?) {
             let entry =
                 entry.map_err(|reason| RedisError::Server(format!("a written key {reason}")))?;
-            effects.push(self.use_tracker(|tracker, image| {
+            self.use_tracker(|tracker, image| {
+                for command in tracker.take_no_ops(key, entry.is_some()) {
+                    let parts = describe_command(&command, &command.arguments[1..]);
+                    effects.push(image.build_effect(&command.name, key, parts, true));
+                }
                 let parts = tracker.add_entry(&mut image.contents, key, entry, now_ms);
-                image.build_effect(WRITE_OPERATION, key, parts, tracker.has_only_no_ops(key))
-            }));
+                let is_no_op = tracker.has_only_no_ops(key);
+                effects.push(image.build_effect(WRITE_OPERATION, key, parts, is_no_op));
+            });
         }
         Ok(effects)
     }

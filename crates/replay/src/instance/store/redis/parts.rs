@@ -40,7 +40,10 @@ fn build_scores<'a>(scores: impl Iterator<Item = (&'a Bytes, f64)>) -> WriteValu
     let build_member = |(member, score): (&Bytes, f64)| {
         let score =
             if score.is_finite() { build_number(score) } else { build_text(&score.to_string()) };
-        WriteValue::Map(vec![("member".into(), member.clone().into()), ("score".into(), score)])
+        WriteValue::Map(vec![
+            ("member".into(), WriteValue::Verbatim(member.clone())),
+            ("score".into(), score),
+        ])
     };
     WriteValue::List(scores.map(build_member).collect())
 }
@@ -116,11 +119,11 @@ pub(super) fn describe_command(command: &Command, arguments: &[Bytes]) -> Parts 
             &[]
         }
         ("lrem", [_, members @ ..]) => {
-            add_part("removed", build_list(members));
+            add_part("removed", build_set(members));
             &arguments[..1]
         }
         ("zrem", members) => {
-            add_part("removed", build_list(members));
+            add_part("removed", build_set(members));
             &[]
         }
         ("zadd", _) => {
@@ -251,8 +254,10 @@ pub(super) fn describe_values(
             let (left, right, length) = find_common_run(old, new);
             parts.push(("added", build_list(skip_run(new, right, length))));
             let absent = removed_names.iter().filter(|it| !old.contains(it) && !new.contains(it));
-            let removed = skip_run(old, left, length).chain(BTreeSet::from_iter(absent));
-            parts.push(("removed", build_list(removed)));
+            // `LREM` finds an element by its bytes.
+            let absent = BTreeSet::from_iter(absent).into_iter().cloned().map(WriteValue::Verbatim);
+            let removed = skip_run(old, left, length).cloned().map(WriteValue::from).chain(absent);
+            parts.push(("removed", WriteValue::List(removed.collect())));
             let counts = [("added_at_head", right), ("removed_at_head", left)].into_iter();
             parts.extend(
                 counts.filter(|it| it.1 > 0).map(|(name, count)| (name, build_number(count))),
@@ -270,7 +275,7 @@ pub(super) fn describe_values(
             let old = if let Some(Value::SortedSet(old)) = old { old } else { &BTreeMap::new() };
             let (changed, removed) = compare_maps(old, new, removed_names);
             parts.push(("added", build_scores(changed.map(|(member, &score)| (member, score)))));
-            parts.push(("removed", build_list(removed)));
+            parts.push(("removed", build_set(removed)));
         }
         (_, Value::Stream(new)) => {
             let old = if let Some(Value::Stream(old)) = old { old } else { &Stream::default() };

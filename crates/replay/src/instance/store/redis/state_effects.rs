@@ -31,10 +31,37 @@ const UNSEEN_COMMANDS: [&str; 11] = [
     "xsetid",
 ];
 
+/// If one of these finds nothing and its key exists afterwards, no part of that key's change shows what it would
+/// have done to production's data.
+const HIDDEN_NO_OP_COMMANDS: [&str; 11] = [
+    "del",
+    "linsert",
+    "lpushx",
+    "ltrim",
+    "rpushx",
+    "unlink",
+    "xtrim",
+    "zadd",
+    "zremrangebylex",
+    "zremrangebyrank",
+    "zremrangebyscore",
+];
+
 /// Returns the name of `command` if it is compared as it is, and not by the state of its keys.
 pub(super) fn get_own_operation(command: &Command) -> Option<&str> {
     Some(command.name.as_str())
         .filter(|name| UNSEEN_COMMANDS.contains(name) || command.is_unmodeled_no_op())
+}
+
+/// Whether `command` is a trim that removes a number of elements from one end, as a pop does. Any other keeps a number.
+fn is_pop(command: &Command) -> bool {
+    let [_, start, end] = &command.arguments[..] else { return false };
+    let is_negative = |index: &Bytes| index.starts_with(b"-");
+    match command.name.as_str() {
+        "ltrim" => end == "-1" && !is_negative(start) || start == "0" && is_negative(end),
+        "zremrangebyrank" => end == "-1" && is_negative(start) || start == "0" && !is_negative(end),
+        _ => false,
+    }
 }
 
 /// What the commands of one execution have done to a key.
@@ -42,12 +69,18 @@ pub(super) fn get_own_operation(command: &Command) -> Option<&str> {
 struct KeyHistory {
     /// Its live entry before them.
     old_state: KeyState,
-    /// What they have written, merged by part, if the key did not exist before them.
+    /// What they have written, merged by part.
     written_parts: Option<BTreeMap<Cow<'static, str>, WriteValue>>,
     /// The fields, members or elements that they have tried to remove.
     removed_names: Vec<Bytes>,
     /// The last expiry time that they gave as a time to live, and that.
     relative_expiry: Option<(u64, u64)>,
+    /// The last expiry time that they gave.
+    expiry_time: Option<u64>,
+    /// Those of [`HIDDEN_NO_OP_COMMANDS`] that found nothing, each once, and how many of them have been taken.
+    no_ops: (Vec<Command>, usize),
+    /// Whether one of them has replaced the value, whatever that was.
+    is_overwritten: bool,
     /// Whether any of them was not a no-op.
     has_applied_command: bool,
     /// The arguments of the last of them, if all were trims or pops that found nothing.
@@ -117,8 +150,22 @@ impl WriteTracker {
         }
         let history = self.histories.get_mut(key).expect("it has just been inserted");
         let is_no_op = command.outcome == Some(WriteOutcome::NoOp);
+        history.is_overwritten |= !is_no_op && matches!(command.name.as_str(), "set" | "mset");
+        if is_no_op && HIDDEN_NO_OP_COMMANDS.contains(&command.name.as_str()) && !is_pop(command) {
+            let no_op = match is_deletion {
+                true => Command {
+                    name: "del".into(),
+                    arguments: vec![key.name.clone()],
+                    ..command.clone()
+                },
+                false => command.clone(),
+            };
+            if !history.no_ops.0.contains(&no_op) {
+                history.no_ops.0.push(no_op);
+            }
+        }
         // How often a worker has polled an empty queue is no part of what a request adds to that.
-        if is_no_op && matches!(command.name.as_str(), "ltrim" | "zremrangebyrank") {
+        if is_no_op && is_pop(command) {
             if history.has_applied_command
                 || history.empty_trim.as_ref() == Some(&command.arguments)
             {
@@ -129,10 +176,8 @@ impl WriteTracker {
             history.written_parts = None;
         }
         history.has_applied_command |= !is_no_op;
-        if history.old_state.is_none() {
-            let own_arguments = split_command(command).into_iter().filter(|it| it.0 == key.name);
-            history.merge_parts(own_arguments.flat_map(|it| describe_command(command, &it.1)));
-        }
+        let own_arguments = split_command(command).into_iter().filter(|it| it.0 == key.name);
+        history.merge_parts(own_arguments.flat_map(|it| describe_command(command, &it.1)));
         if let ("hdel" | "srem" | "xdel" | "zrem", [_, names @ ..])
         | ("lrem" | "smove", [_, _, names @ ..]) =
             (command.name.as_str(), &command.arguments[..])
@@ -142,6 +187,7 @@ impl WriteTracker {
         if let Some(time) = command.get_expiry_time()
             && !is_no_op
         {
+            history.expiry_time = Some(time);
             history.relative_expiry = command.ttl_ms.map(|ttl_ms| (time, ttl_ms));
         }
         Ok(true)
@@ -156,8 +202,14 @@ impl WriteTracker {
         entry: Option<Entry>,
         now_ms: u64,
     ) -> Parts {
-        let KeyHistory { old_state, written_parts, removed_names, relative_expiry, .. } =
-            &self.histories[key];
+        let KeyHistory {
+            old_state,
+            written_parts,
+            removed_names,
+            relative_expiry,
+            expiry_time,
+            ..
+        } = &self.histories[key];
         let [old, new] = [old_state.as_deref(), entry.as_ref()];
         let mut parts =
             describe_values(old.map(|it| &it.value), new.map(|it| &it.value), removed_names);
@@ -172,12 +224,23 @@ impl WriteTracker {
         }
         // Other clients could see a key that came and went, such as a lock or a queue with a consumer.
         // A removal from a key that the copy lacks can be an invalidation of one that production has.
-        if let (None, Some(written_parts)) = (new, written_parts) {
-            parts.extend(written_parts.clone());
+        // They could also see a value that has expired since.
+        if let (None, Some(written_parts)) = (new, written_parts)
+            && (old.is_none() || expiry_time.is_some_and(|time| time <= now_ms))
+        {
+            parts = Vec::from_iter(written_parts.clone());
             parts.push(("type".into(), build_text("none")));
         }
         self.set_state(contents, key.clone(), entry.map(Arc::new));
         parts
+    }
+
+    /// Returns the commands since the last call that found nothing, and that the change of `key` does not show.
+    pub fn take_no_ops(&mut self, key: &Key, does_exist: bool) -> Vec<Command> {
+        let history = self.histories.get_mut(key).expect("add_command has inserted it");
+        let (commands, taken_count) = &mut history.no_ops;
+        let commands = &commands[std::mem::replace(taken_count, commands.len())..];
+        if does_exist && !history.is_overwritten { commands.to_vec() } else { Vec::new() }
     }
 
     /// Whether all of the execution's commands for `key` were no-ops.
