@@ -127,6 +127,9 @@ pub unsafe fn start_session() {
         let detail = format_args!("a replication connection");
         require_fallback(FallbackReason::UnsupportedStatement, detail);
     }
+    if is_replica() {
+        crate::notifications::install_filter();
+    }
     let mut database_ids = get_header().database_ids.as_slice().iter();
     let offset = database_ids.position(|id| id.load(Relaxed) == pg::MyDatabaseId).unwrap_or(0);
     let branch_index = get_branch_index() + offset as u16;

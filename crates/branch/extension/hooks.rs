@@ -53,6 +53,7 @@ unsafe extern "C" fn plan_query(
 unsafe extern "C" fn start_executor(query: *mut pg::QueryDesc, flags: c_int) {
     if let Some(branch) = connection::get_branch() {
         configure_transaction();
+        crate::replica::check_isolation_level();
         let relations = get_cells((*(*query).plannedstmt).rtable)
             .iter()
             .map(|cell| &*cell.ptr_value.cast::<pg::RangeTblEntry>())

@@ -39,6 +39,7 @@ mod maintenance;
 mod normalizer;
 mod notifications;
 mod relations;
+mod replica;
 mod report;
 mod row_locks;
 mod scans;

@@ -11,14 +11,15 @@ use crate::error::require_fallback;
 use crate::execution::join_execution;
 use crate::layout::{BranchMemory, FallbackReason, MAX_NOTIFICATION_BYTES};
 use crate::log::{Entry, Kind};
-use crate::pg;
 use crate::support::{Call, ProcessCell, get_arguments};
 use crate::tuples::TupleId;
+use crate::{pg, replica};
 
 const PREFIX_LENGTH: usize = 4;
 /// PostgreSQL refuses a payload of this length.
 const PAYLOAD_LENGTH_LIMIT: usize = 8000;
 const NOTIFICATION_RESPONSE: u8 = b'A';
+const PARAMETER_STATUS: u8 = b'S';
 
 static SOCKET_METHODS: ProcessCell<Option<pg::PQcommMethods>> = ProcessCell::new(None);
 // SAFETY: the struct consists of optional function pointers.
@@ -45,6 +46,7 @@ pub unsafe fn send_notification(branch: &'static BranchMemory, channel: &CStr, p
     if connection::get_role() == Role::Worker {
         return;
     }
+    replica::refuse_command("NOTIFY");
     let length = payload.count_bytes();
     if (PAYLOAD_LENGTH_LIMIT - PREFIX_LENGTH..PAYLOAD_LENGTH_LIMIT).contains(&length) {
         let detail = format_args!("a notification payload of {length} bytes");
@@ -86,6 +88,13 @@ unsafe extern "C" fn put_message(
 ) -> c_int {
     let send = SOCKET_METHODS.get().and_then(|methods| methods.putmessage);
     let send = send.expect("install_filter saves the methods");
+    if message_type as u8 == PARAMETER_STATUS
+        && connection::is_replica()
+        && slice::from_raw_parts(body.cast::<u8>(), length) == replica::PRIMARY_STATUS
+    {
+        let body = replica::STANDBY_STATUS;
+        return send(message_type, body.as_ptr().cast(), body.len());
+    }
     if message_type as u8 != NOTIFICATION_RESPONSE {
         return send(message_type, body, length);
     }

@@ -7,7 +7,7 @@ use core::sync::atomic::Ordering::SeqCst;
 use crate::error::require_fallback;
 use crate::layout::{BranchMemory, FallbackReason};
 use crate::support::{get_cells, get_next_xid, read_cached_row, to_str};
-use crate::{connection, notifications, pg, relations, sequences};
+use crate::{connection, notifications, pg, relations, replica, sequences};
 
 /// Refuses `statement`, handles it, or lets `execute` run it.
 pub unsafe fn run_statement(statement: *mut pg::Node, execute: impl FnOnce()) {
@@ -22,9 +22,10 @@ pub unsafe fn run_statement(statement: *mut pg::Node, execute: impl FnOnce()) {
         return;
     };
     match tag {
-        pg::T_TransactionStmt
-        | pg::T_VariableSetStmt
-        | pg::T_VariableShowStmt
+        pg::T_TransactionStmt | pg::T_VariableSetStmt => {
+            return replica::set_transaction_mode(execute);
+        }
+        pg::T_VariableShowStmt
         | pg::T_ConstraintsSetStmt
         | pg::T_PrepareStmt
         | pg::T_ExecuteStmt
@@ -48,7 +49,10 @@ pub unsafe fn run_statement(statement: *mut pg::Node, execute: impl FnOnce()) {
             }
         }
         pg::T_CopyStmt => check_copy(branch, &*statement.cast()),
-        pg::T_ListenStmt => notifications::install_filter(),
+        pg::T_ListenStmt => {
+            replica::refuse_command("LISTEN");
+            notifications::install_filter();
+        }
         pg::T_NotifyStmt => {
             let pg::NotifyStmt { conditionname, payload, .. } = *statement.cast();
             let payload = if payload.is_null() { c"" } else { CStr::from_ptr(payload) };

@@ -199,10 +199,20 @@ async fn a_replica_connection_reads_the_branch_and_cannot_write() {
         execute(&service, "DELETE FROM items WHERE id = 1").await;
         assert_eq!(execute(&replica, "SELECT id, pg_is_in_recovery() FROM items").await, "2,t");
         assert_eq!(execute(&replica, "SHOW transaction_read_only").await, "on");
-        assert_eq!(
-            try_execute(&replica, "BEGIN READ WRITE; DELETE FROM items").await,
-            "ERROR 25006"
-        );
+        for (statement, expected) in [
+            ("DELETE FROM items", "ERROR 25006"),
+            ("SELECT pg_notify('items', '')", "ERROR 25006"),
+            ("NOTIFY items", "ERROR 25006"),
+            ("LISTEN items", "ERROR 25006"),
+            ("BEGIN READ WRITE; DELETE FROM items", "ERROR 0A000"),
+            ("BEGIN; SET transaction_read_only = off", "ERROR 0A000"),
+            ("BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY", "ERROR 0A000"),
+        ] {
+            assert_eq!(try_execute(&replica, statement).await, expected, "{statement}");
+            execute(&replica, "ROLLBACK").await;
+        }
+        let statements = "BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT a; ROLLBACK TO a; COMMIT AND CHAIN; COMMIT";
+        execute(&replica, &format!("{statements}; RESET ALL; SET search_path = public")).await;
         assert_eq!(get_fallback_reason(&branch), None);
     })
     .await;
