@@ -227,7 +227,8 @@ impl<'a> Pair<'a> {
         }
         // Production's value is unknown, so only the control's is a reference for the candidate.
         if matches!(self.relation, Relation::Production(production, _)
-            if is_cleared_boolean(self.scope.masker(), production, channel, delta))
+            if is_cleared_boolean(self.scope.masker(), production, channel, delta)
+                || self.is_redacted_binary(delta))
         {
             self.add_generated_field(channel, &delta.field);
             return false;
@@ -304,6 +305,18 @@ impl<'a> Pair<'a> {
         true
     }
 
+    /// Whether the actual value of `delta` is binary, and the reference is the text that replaces a redacted one.
+    fn is_redacted_binary(&self, delta: &Delta) -> bool {
+        let reference = match delta.reference.as_deref() {
+            Some(Value::Array(lines)) if lines.len() == 1 => lines.first(),
+            reference => reference,
+        };
+        matches!(delta.actual.as_deref(), Some(Value::Binary(_)))
+            && reference
+                .and_then(Value::as_text)
+                .is_some_and(|it| self.scope.masker().is_redacted(it))
+    }
+
     fn is_comparable(&self, Delta { field, kind, .. }: &Delta) -> bool {
         let is_with_production = matches!(self.relation, Relation::Production(..));
         match is_request_count(field) {
@@ -374,7 +387,7 @@ impl<'a> Pair<'a> {
         }
     }
 
-    fn add_generated_field(&mut self, channel: Channel, field: &str) {
+    pub(crate) fn add_generated_field(&mut self, channel: Channel, field: &str) {
         insert_field(&mut self.findings.generated_fields, channel, field);
         self.scope.add_noise(channel, field);
     }

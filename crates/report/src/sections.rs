@@ -381,11 +381,12 @@ pub(crate) fn build_noise(report: &Report) -> Vec<Block<'_>> {
             })
         })
     });
-    let mut blocks = Vec::new();
-    add_section(
-        &mut blocks,
-        "Generated values",
-        vec![build_table(&["route", "field", "requests"], rows)],
-    );
+    let (mut blocks, mut rows) = (Vec::new(), rows.peekable());
+    if rows.peek().is_some() {
+        let note = "Production's value of these fields is no reference. Where the control's varies too, the \
+                    candidate's was checked only for its format, so a wrong value of that format can match.";
+        let table = build_table(&["route", "field", "requests"], rows);
+        add_section(&mut blocks, "Generated values", vec![Block::Paragraph(note.into()), table]);
+    }
     blocks
 }

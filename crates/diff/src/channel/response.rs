@@ -11,7 +11,7 @@ use crate::body::{
     get_message_format,
 };
 use crate::deviation::{Deviation, ValueSummary};
-use crate::pair::Pair;
+use crate::pair::{Pair, Relation};
 use crate::value::Value;
 
 impl Pair<'_> {
@@ -32,6 +32,14 @@ impl Pair<'_> {
         let has_other_body = !self.is_equal_modulo_identifiers(&left.body, &right.body)
             || (has_other_head
                 && left.headers.get("content-type") != right.headers.get("content-type"));
+        // Production's body is unknown, so only the control's is a reference for the candidate.
+        let is_redacted = has_other_body
+            && matches!(self.relation, Relation::Production(..))
+            && str::from_utf8(&left.body).is_ok_and(|text| self.scope.masker().is_redacted(text));
+        if is_redacted {
+            self.add_generated_field(Channel::Response, "body");
+        }
+        let has_other_body = has_other_body && !is_redacted;
         if !has_other_head && !has_other_body {
             return;
         }

@@ -298,3 +298,24 @@ fn a_kept_page_matches_although_a_name_follows_its_label_in_another_element() {
         assert!(description.starts_with(expected), "{description}");
     }
 }
+
+#[test]
+fn a_redacted_binary_response_is_compared_with_the_controls() {
+    let respond = |body: &'static [u8]| {
+        let mut behavior = respond_ok("").with_header("content-type", "application/pdf");
+        if let shadowtee_capture::Outcome::Response(response) = &mut behavior.outcome {
+            response.body = body.into();
+        }
+        behavior
+    };
+    for document in [&b"%PDF-1.7\n\xe2\xe3\xcf\xd3\nTotal 12"[..], b"%PDF-1.7\nTotal 12"] {
+        for (body, expected) in [(document, "match"), (b"", "mismatch"), (b"%PDF\xe2", "mismatch")]
+        {
+            let mut session =
+                Session::with_policy(r#"inbound."GET /receipt".redact = ["response"]"#);
+            let description =
+                session.describe("GET /receipt", [document, document, body].map(respond));
+            assert_eq!(description.split(';').next(), Some(expected), "{description}");
+        }
+    }
+}

@@ -221,7 +221,9 @@ async fn a_large_transaction_is_logged_in_parts() {
     ] {
         let row_count = followed.production.execute(statement, &[]).await.unwrap() as usize;
         let parts = followed.read_through_now().await.unwrap();
-        assert!(parts.iter().all(|part| count_items(part) <= 64), "{statement}");
+        // A record ends once it has 32 MiB, which are 128 rows. The follower passes on at most 64 at a time.
+        assert!(parts.iter().all(|part| count_items(part) < 128 + 64), "{statement}");
+        assert!(parts.iter().rev().skip(1).all(|part| count_items(part) >= 128), "{statement}");
         assert!(parts.iter().all(|part| part.timestamp == parts[0].timestamp));
         assert_eq!(parts.iter().map(count_items).sum::<usize>(), row_count);
     }

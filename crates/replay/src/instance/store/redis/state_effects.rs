@@ -235,12 +235,14 @@ impl WriteTracker {
         parts
     }
 
-    /// Returns the commands since the last call that found nothing, and that the change of `key` does not show.
+    /// Returns each command once that found nothing, and that the change of `key` does not show.
     pub fn take_no_ops(&mut self, key: &Key, does_exist: bool) -> Vec<Command> {
         let history = self.histories.get_mut(key).expect("add_command has inserted it");
         let (commands, taken_count) = &mut history.no_ops;
-        let commands = &commands[std::mem::replace(taken_count, commands.len())..];
-        if does_exist && !history.is_overwritten { commands.to_vec() } else { Vec::new() }
+        match does_exist && !history.is_overwritten {
+            true => commands[std::mem::replace(taken_count, commands.len())..].to_vec(),
+            false => Vec::new(),
+        }
     }
 
     /// Whether all of the execution's commands for `key` were no-ops.
