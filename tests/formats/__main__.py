@@ -18,7 +18,7 @@ from .writer import STATE_NAMES, write_fixture
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 # What `apply` makes of the key and policy of each fixture with an earlier masking algorithm.
 UPGRADED_FINGERPRINTS = {
-    "042a1236c50d4e4fa7166398709c4c55": "a7d9cf8cd005fa53445ef5b185117efe",
+    "042a1236c50d4e4fa7166398709c4c55": "872f0b25a16d881be050b6d0e817782f",
     "cd051a32c7746584577ef30528955a49": "fec0019bd2bd61736fce9927375bac9f",
 }
 

@@ -202,7 +202,8 @@ fn qualify_names(database_name: &str, table: &mut Table) {
             ConstraintKind::ForeignKey { table, .. } => Some(table),
             _ => None,
         });
-    for name in referenced.chain([&mut table.name, &mut table.root_name]) {
+    let own_names = [&mut table.name, &mut table.root_name];
+    for name in referenced.chain(own_names).chain(&mut table.ancestors) {
         name.schema = qualify_schema(database_name, &name.schema);
     }
 }
@@ -220,8 +221,7 @@ impl TableSample {
 
     /// Returns the masker of the column's scalars.
     pub fn create_masker(&self, masker: &Masker, column: &Column) -> ColumnMasker {
-        let QualifiedName { schema, name } = &self.table.name;
-        masker.create_column_masker(schema, name, &column.name, get_scalar_type(&column.value_type))
+        self.table.create_column_masker(masker, &column.name, get_scalar_type(&column.value_type))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Encrypts the arguments of a service's commands that can be secrets, as its `environment` is encrypted.
 
 use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 
 use crate::Key;
@@ -10,20 +11,27 @@ use crate::names::{is_common_name, is_plain_name};
 /// The length of a port number.
 const MAX_PUBLIC_DIGIT_COUNT: usize = 5;
 
-/// Whether `argument` is a path or the name of an option, or has only short numbers and words that programs use.
+/// Whether `argument` is a path, an address or the name of an option, or has only a few digits and words that
+/// programs use.
 fn is_public(argument: &str) -> bool {
     let is_name_symbol = |symbol: char| symbol.is_ascii_lowercase() || symbol == '-';
     if let Some(option) = argument.strip_prefix("--") {
         let (name, value) = option.split_once('=').unwrap_or((option, ""));
         return name.chars().all(is_name_symbol) && !value.starts_with("--") && is_public(value);
     }
-    let is_public_word = |word: &str| match word.bytes().all(|byte| byte.is_ascii_digit()) {
-        true => word.len() <= MAX_PUBLIC_DIGIT_COUNT,
-        false => word.bytes().all(|byte| byte.is_ascii_lowercase()) && is_common_name(word),
+    let is_public_word = |word: &str| {
+        word.bytes().all(|byte| byte.is_ascii_digit())
+            || (word.bytes().all(|byte| byte.is_ascii_lowercase()) && is_common_name(word))
     };
+    let has_few_digits =
+        argument.bytes().filter(u8::is_ascii_digit).count() <= MAX_PUBLIC_DIGIT_COUNT;
+    let address =
+        argument.split_once("://").map_or(argument, |(_, rest)| rest.trim_end_matches('/'));
+    let is_address = address.parse::<SocketAddr>().is_ok() || address.parse::<IpAddr>().is_ok();
     (argument.starts_with('/')
         && (Path::new(argument).exists() || argument.split(['/', '.']).all(is_plain_name)))
-        || argument.split(['-', '_', '.', ':', '/', '=']).all(is_public_word)
+        || ((has_few_digits || is_address)
+            && argument.split(['-', '_', '.', ':', '/', '=']).all(is_public_word))
 }
 
 /// Lists the arguments of `command` that can be secrets, each with its index. The program is none.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use crate::error::Result;
 use crate::fields::KEY_SEPARATOR;
+use crate::flags::clear_booleans;
 use crate::policy::{ANY_TABLE, Automaton, Cursor, Segment, Step, Version};
 use crate::token::WordCache;
 use crate::walker::{Walker, get_constant};
@@ -191,7 +192,7 @@ impl<'a> Column<'a> {
         let (cursor, start) = (self.cursor, output.len());
         match (self.column_type, self.action) {
             (Text { max_length }, _) => {
-                walker.write_value(cursor, value, output)?;
+                walker.write_stored_value(cursor, value, output);
                 // Only a constant, an address or a JWT can be longer than its value.
                 if let Some(limit) = max_length.filter(|&limit| output.len() - start > limit)
                     && let Some((index, _)) = output[start..].char_indices().nth(limit)
@@ -202,8 +203,7 @@ impl<'a> Column<'a> {
             (_, Action::Redact) if get_constant(cursor).is_some() => {
                 output.extend(get_constant(cursor))
             }
-            (Json, _) => walker.write_json(cursor, value, output)?,
-            (Xml, _) => walker.write_xml(cursor, value, output)?,
+            (Json | Xml, _) => self.write_document(walker, value, output),
             (Numeric, Action::Tokenize) if value.contains('$') => {
                 walker.tokenizer.write_number(&value.replace(',', ""), output);
             }
@@ -218,7 +218,7 @@ impl<'a> Column<'a> {
                 output.push_str(value)
             }
             (Other(_), Action::Generalize) => self.write_generalized(value, output)?,
-            (Other(_), Action::Keep) => walker.write_text(value, true, output)?,
+            (Other(_), Action::Keep) => write_stored_text(walker, value, true, output),
             (Uuid, _) => walker.write_text(value, false, output)?,
             // The suffix of ` BC` and the word `infinity` are syntax.
             (DateTime, _) => match crate::token::split_spans(value).next() {
@@ -242,16 +242,52 @@ impl<'a> Column<'a> {
         Ok(())
     }
 
+    /// Masks a JSON or XML document. One that the decoder refuses, for its depth or its entity declarations,
+    /// becomes a document with one tokenized text.
+    fn write_document(&self, walker: &mut Walker<'a>, value: &str, output: &mut String) {
+        let (start, is_json) = (output.len(), *self.column_type == ColumnType::Json);
+        let result = match is_json {
+            true => walker.write_json(self.cursor, value, output),
+            false => walker.write_xml(self.cursor, value, output),
+        };
+        if result.is_err() {
+            output.truncate(start);
+            let mut text = String::new();
+            match self.action {
+                Action::Redact => text.push_str(REDACTED_TEXT),
+                _ => walker.tokenizer.write_words(&clear_booleans(value), &mut text),
+            }
+            match is_json {
+                true => output.push_str(&serde_json::Value::String(text).to_string()),
+                false => {
+                    output.extend(["<text>", &quick_xml::escape::partial_escape(text), "</text>"])
+                }
+            }
+        }
+    }
+
     fn write_generalized(&self, value: &str, output: &mut String) -> Result<()> {
-        let is_binary =
-            matches!(self.column_type, ColumnType::Other(name) if name.starts_with("geo"));
+        let type_name = match self.column_type {
+            ColumnType::Other(name) => name.as_str(),
+            _ => "",
+        };
+        let is_binary = type_name.starts_with("geo");
         let is_written = self.cursor.get_grid().is_some_and(|grid| match is_binary {
             true => grid.write_geometry(value, output),
             false => grid.write_coordinates(value, output),
         });
-        is_written.then_some(()).ok_or_else(|| {
-            MaskError::undecodable("`generalize` selects it, but a value is not coordinates")
-        })
+        match is_written {
+            true => {}
+            // Such a type also has values without a grid, such as `(NaN,NaN)` and curves.
+            false if is_binary || type_name == "point" => {
+                output.push_str(self.get_redacted_value(value))
+            }
+            false => {
+                let detail = "`generalize` selects it, but a value is not coordinates";
+                return Err(MaskError::undecodable(detail));
+            }
+        }
+        Ok(())
     }
 
     fn get_redacted_value(&self, value: &str) -> &'a str {
@@ -282,7 +318,7 @@ impl<'a> Column<'a> {
             bytes.ok_or_else(|| MaskError::undecodable("bytea is not in hex format"))?;
         if let Some(text) = crate::redis::to_text(&bytes) {
             let mut masked = String::new();
-            walker.write_value(self.cursor, text, &mut masked)?;
+            walker.write_stored_value(self.cursor, text, &mut masked);
             bytes = masked.into();
         } else if self.action != Action::Keep {
             walker.tokenizer.hash_in_place(&mut bytes);
@@ -305,8 +341,11 @@ impl<'a> Column<'a> {
                 result.ok_or_else(|| MaskError::undecodable("a value is not an interval"))?
             }
             "interval" => output.push_str(value),
+            "hstore" if walker.tokenizer.version >= Version::V7 => {
+                walker.write_hstore(self.cursor, value, output)?
+            }
             "hstore" | "ltree" | "macaddr" | "macaddr8" if is_current => {
-                walker.write_text(value, false, output)?
+                write_stored_text(walker, value, false, output)
             }
             "hstore" | "ltree" | "macaddr" | "macaddr8" => {
                 walker.tokenizer.write_words(value, output)
@@ -314,7 +353,7 @@ impl<'a> Column<'a> {
             // Quoted lexemes alternate with their positions.
             "tsvector" => {
                 for (index, piece) in value.split_inclusive('\'').enumerate() {
-                    walker.write_text(piece, index % 2 == 0, output)?;
+                    write_stored_text(walker, piece, index % 2 == 0, output);
                 }
             }
             "point" | "line" | "lseg" | "box" | "path" | "polygon" | "circle" | "vector"
@@ -335,6 +374,15 @@ impl<'a> Column<'a> {
             }
         }
         Ok(())
+    }
+}
+
+/// Like [`Walker::write_text`], but tokenizes each word of a `text` that exceeds a limit.
+fn write_stored_text(walker: &mut Walker, text: &str, is_kept: bool, output: &mut String) {
+    let start = output.len();
+    if walker.write_text(text, is_kept, output).is_err() {
+        output.truncate(start);
+        walker.tokenizer.write_words(text, output);
     }
 }
 

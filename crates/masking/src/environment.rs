@@ -1,5 +1,6 @@
 //! Encrypts the values of a service's `environment`, which a run stores in the controller.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use base64::Engine;
@@ -7,7 +8,7 @@ use base64::engine::general_purpose::STANDARD;
 use ring::aead::{Aad, LessSafeKey, NONCE_LEN, Nonce};
 
 use crate::Key;
-use crate::names::{is_common_name, is_dictionary_name};
+use crate::names::{is_common_name, is_dictionary_name, is_state_phrase};
 use crate::signature::encryption::create_key;
 
 /// Starts an encrypted value, and names its format version. Runs of earlier releases have none.
@@ -109,20 +110,65 @@ fn list_parts(line: &str) -> impl Iterator<Item = &str> {
         .chain([line])
 }
 
-/// Returns a service's `output` with `${NAME}` for each value of its `environment`, and for each line
-/// or part of one, and its start or end. A path of this host and an address stay, since they are no secrets.
-pub fn hide_environment(output: &str, environment: &BTreeMap<String, String>) -> String {
-    let is_public = |line: &str| {
-        let address = line.split_once("://").map(|(_, rest)| rest.trim_end_matches('/'));
-        address.is_some_and(|address| !address.contains(['@', '/', '?', '#', ';']))
-            || line.parse::<std::net::SocketAddr>().is_ok()
-            || (line.starts_with('/') && std::path::Path::new(line).exists())
-    };
+fn is_public(line: &str) -> bool {
+    let address = line.split_once("://").map(|(_, rest)| rest.trim_end_matches('/'));
+    address.is_some_and(|address| !address.contains(['@', '/', '?', '#', ';']))
+        || line.parse::<std::net::SocketAddr>().is_ok()
+        || (line.starts_with('/') && std::path::Path::new(line).exists())
+}
+
+/// Iterates over the lines of each value of `environment` and their parts, each with its variable's name.
+fn list_lines(environment: &BTreeMap<String, String>) -> impl Iterator<Item = (&String, &str)> {
     let lines = environment
         .iter()
         .flat_map(|(name, value)| value.lines().flat_map(list_parts).map(move |line| (name, line)));
+    lines.filter(|(_, line)| line.len() >= MIN_HIDDEN_LENGTH)
+}
+
+/// The values of services' environments that can be secrets, which a verdict must not have.
+#[derive(Default)]
+pub struct EnvironmentSecrets {
+    /// Each spelling and its replacement, the longest first.
+    replacements: Vec<(String, String)>,
+}
+
+impl EnvironmentSecrets {
+    /// Collects the values of `environments` other than paths, addresses and the words that programs use.
+    pub fn collect<'a>(
+        environments: impl IntoIterator<Item = &'a BTreeMap<String, String>>,
+    ) -> Self {
+        let lines = environments.into_iter().flat_map(list_lines);
+        let secrets = lines.filter(|(_, line)| !is_public(line) && !is_state_phrase(line));
+        let mut replacements = Vec::from_iter(secrets.flat_map(|(name, line)| {
+            list_spellings(line).map(|spelling| (spelling, format!("${{{name}}}")))
+        }));
+        replacements.sort_by(|left, right| right.0.len().cmp(&left.0.len()).then(left.cmp(right)));
+        replacements.dedup_by(|left, right| left.0 == right.0);
+        Self { replacements }
+    }
+
+    /// Returns `text` with `${NAME}` for each secret. A value that `masked_texts` have is stored anyway.
+    pub(crate) fn hide_values<'t>(&self, text: &'t str, masked_texts: &[&[u8]]) -> Cow<'t, str> {
+        let is_stored = |secret: &str| {
+            masked_texts
+                .iter()
+                .any(|masked| memchr::memmem::find(masked, secret.as_bytes()).is_some())
+        };
+        self.replacements.iter().fold(text.into(), |text, (secret, replacement)| {
+            match text.contains(secret) && !is_stored(secret) {
+                true => text.replace(secret, replacement).into(),
+                false => text,
+            }
+        })
+    }
+}
+
+/// Returns a service's `output` with `${NAME}` for each value of its `environment`, and for each line
+/// or part of one, and its start or end. A path of this host and an address stay, since they are no secrets.
+pub fn hide_environment(output: &str, environment: &BTreeMap<String, String>) -> String {
+    let lines = list_lines(environment);
     let mut secrets = Vec::new();
-    for (name, line) in lines.filter(|it| it.1.len() >= MIN_HIDDEN_LENGTH) {
+    for (name, line) in lines {
         secrets
             .extend(list_fragments(line, output).into_iter().map(|text| (name, text.to_owned())));
         if line.len() > output.len() {

@@ -40,7 +40,7 @@ pub use budget::CaptureLimits;
 pub use column::{ColumnMasker, ColumnType, format_table_name, qualify_schema};
 pub use declared_hosts::DeclaredHosts;
 pub use detect::has_sensitive_value;
-pub use environment::hide_environment;
+pub use environment::{EnvironmentSecrets, hide_environment};
 pub use error::MaskError;
 pub use fields::{FieldSample, SampledFields, UnclassifiedField, scrub_key};
 pub use format::coding::{MAX_BODY_BYTES, decode_content};

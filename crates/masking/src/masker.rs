@@ -1,6 +1,7 @@
 //! Masks whole captures, and builds the only records that the log accepts.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,7 +24,8 @@ use crate::policy::{Route, Version, get_template};
 use crate::token::Tokenizer;
 use crate::walker::Walker;
 use crate::{
-    ColumnMasker, ColumnType, Direction, Key, MaskError, Policy, REDACTED_TEXT, UnclassifiedField,
+    ColumnMasker, ColumnType, Direction, EnvironmentSecrets, Key, MaskError, Policy, REDACTED_TEXT,
+    UnclassifiedField,
 };
 
 /// An append and a read carry at least one whole record, in a message of at most 64 MiB.
@@ -78,6 +80,7 @@ pub struct Masker {
     /// The named database whose columns it masks.
     database_name: Option<String>,
     pub(crate) text_filter: Option<crate::TextFilter>,
+    secrets: Arc<EnvironmentSecrets>,
 }
 
 impl Clone for Masker {
@@ -90,6 +93,7 @@ impl Clone for Masker {
             fingerprint: self.fingerprint,
             database_name: self.database_name.clone(),
             text_filter: self.text_filter.clone(),
+            secrets: self.secrets.clone(),
             log: FieldLog::default(),
             caches: Caches::default(),
             encoder: None,
@@ -116,6 +120,7 @@ impl Masker {
             fingerprint,
             database_name: None,
             text_filter: None,
+            secrets: Arc::default(),
             log: FieldLog::default(),
             caches: Caches::default(),
             encoder: None,
@@ -293,12 +298,18 @@ impl Masker {
     }
 
     /// Like [`Masker::scrub_text`], but leaves the tokens that occur in `masked_texts`, which must be
-    /// parts of saved captures, and the tokens of cards.
+    /// parts of saved captures, and the tokens of cards. It also hides the masker's secrets.
     pub fn scrub_new_text(&self, text: &str, masked_texts: &[&[u8]]) -> String {
+        let text = &self.secrets.hide_values(text, masked_texts);
         self.write_string(|walker, output| {
             walker.masked_texts = masked_texts;
             walker.write_text(text, true, output)
         })
+    }
+
+    /// Sets the `secrets` that [`Masker::scrub_new_text`] hides.
+    pub fn with_secrets(self, secrets: EnvironmentSecrets) -> Self {
+        Self { secrets: secrets.into(), ..self }
     }
 
     /// Returns `HOST[:PORT]` as a capture has it.
@@ -318,6 +329,25 @@ impl Masker {
     /// Returns a masker for the tables of `[database.postgresql.NAME]`, which have their own sections.
     pub fn for_database(&self, name: &str) -> Self {
         Self { database_name: Some(name.into()), ..self.clone() }
+    }
+
+    /// Returns the schema and the name of the table whose rules apply to `column`. That is `table`, unless only
+    /// the section of one of its `ancestors` by `INHERITS`, which are in order of distance, has a rule for it.
+    pub fn find_rule_table<'n>(
+        &self,
+        table: (&'n str, &'n str),
+        ancestors: impl Iterator<Item = (&'n str, &'n str)>,
+        column: &str,
+    ) -> (&'n str, &'n str) {
+        let has_rule = |&(schema, name): &(&str, &str)| {
+            let qualified = self.database_name.as_ref().map(|it| crate::qualify_schema(it, schema));
+            let name = crate::format_table_name(qualified.as_deref().unwrap_or(schema), name);
+            let rules = self.policy.0.tables.get(&name).into_iter().flat_map(|set| &set.rules);
+            let mut patterns = rules.flat_map(|rule| &rule.patterns);
+            patterns.any(|pattern| [column, "*"].contains(&pattern[0].as_key()))
+        };
+        let mut tables = [table].into_iter().chain(ancestors);
+        tables.find(has_rule).filter(|_| self.tokenizer.version >= Version::V7).unwrap_or(table)
     }
 
     /// Returns the masker of one column. For a partition, pass the name of its root table.

@@ -212,10 +212,26 @@ pub fn is_dictionary_name(name: &str) -> bool {
     })
 }
 
-/// Whether `text` is like `in progress`, `given_family` or `USD`, and unlike a name, a sentence or a code:
-/// it has either words that programs use and at most three digits, or uncapitalized dictionary words
-/// without white space and digits.
+/// Whether `text` is like `all` or `in progress`. `Bill Long` and `14 high street` also have only words that
+/// programs use, so several words must be in lower case, and none may name personal data.
+pub fn is_state_phrase(text: &str) -> bool {
+    let may_be_personal = || {
+        text.contains(char::is_uppercase) || split_name_words(text).any(|it| PERSONAL.contains(it))
+    };
+    text.bytes().all(|byte| byte.is_ascii() && !byte.is_ascii_digit())
+        && has_only_state_words(text)
+        && (split_name_words(text).nth(1).is_none() || !may_be_personal())
+}
+
+/// Whether `text` is like `in progress`, `given_family` or `USD`, and unlike a name, a sentence or a code.
 pub fn is_dictionary_label(text: &str) -> bool {
+    has_dictionary_words(text)
+        && (!text.trim().contains(char::is_whitespace) || is_state_phrase(text))
+}
+
+/// Whether `text` has either words that programs use and at most three digits, or uncapitalized dictionary
+/// words without white space and digits.
+pub fn has_dictionary_words(text: &str) -> bool {
     const MAX_DIGIT_COUNT: usize = 3;
     let count_words =
         |is_counted: fn(&str) -> bool| split_name_words(text).filter(|it| is_counted(it)).count();

@@ -140,7 +140,7 @@ impl<'a> RedisKeyMasker<'a> {
                 copied_length = range.end;
                 let key = walker.enter_root(root, "key");
                 let cursor = walker.enter_field(key, parameter);
-                walker.write_value(cursor, &name[range], output)?;
+                walker.write_stored_value(cursor, &name[range], output);
             }
             output.push_str(&name[copied_length..]);
             Ok(())
@@ -169,7 +169,9 @@ impl<'a> RedisKeyMasker<'a> {
         let is_named = field.is_none_or(|field| self.value.has_rule_for(field));
         self.walker.max_nested_bytes += 4 * content.len();
         if let Some(text) = to_text(content) {
-            return self.write_string(|walker, _, output| walker.write_value(cursor, text, output));
+            let mut output = String::new();
+            self.walker.write_stored_value(cursor, text, &mut output);
+            return Ok(output.into());
         }
         let is_container = matches!(content, [0x80..=0x9f | 0xdc..=0xdf, ..]);
         let codec = Format::MessagePack.get_codec().filter(|_| is_container);

@@ -240,7 +240,13 @@ impl<'a> Walker<'a> {
             let start = output.len();
             match self.write_json(cursor, text, output) {
                 Err(error) if error.reason == DropReason::Undecodable => output.truncate(start),
-                result => return result.map(|()| true),
+                // A user's text can be nested too deeply. It may have fields that no rule keeps.
+                Err(_) => {
+                    output.truncate(start);
+                    self.count_nested_bytes(0)?;
+                    return self.mask_text(text, false, output);
+                }
+                Ok(()) => return Ok(true),
             }
         }
         match self.choose_action(cursor, text) {
@@ -303,6 +309,17 @@ impl<'a> Walker<'a> {
         Ok(())
     }
 
+    /// Like [`Self::write_value`], for a store, which cannot drop a value. Each word of one that exceeds a
+    /// limit is tokenized.
+    pub fn write_stored_value(&mut self, cursor: Cursor<'a>, text: &str, output: &mut String) {
+        let (start, nested_bytes) = (output.len(), self.nested_bytes);
+        if self.write_value(cursor, text, output).is_err() {
+            output.truncate(start);
+            self.nested_bytes = nested_bytes;
+            self.tokenizer.write_words(text, output);
+        }
+    }
+
     pub fn is_redacted(&self, cursor: Cursor<'a>) -> bool {
         cursor.get_action() == Action::Redact
     }
@@ -312,7 +329,12 @@ impl<'a> Walker<'a> {
         let is_card = || matches!(split_spans(literal).next(), Some((_, SpanKind::Card)));
         match self.choose_action(cursor, literal) {
             _ if self.write_typed_value(cursor, literal, output) => {}
-            Action::Keep if literal.len() < MIN_CARD_LENGTH || !is_card() => return false,
+            Action::Keep
+                if (literal.len() < MIN_CARD_LENGTH || !is_card())
+                    && cursor.admits_number(literal) =>
+            {
+                return false;
+            }
             Action::Generalize
                 if !is_card()
                     && cursor.get_grid().is_some_and(|grid| grid.write_number(literal, output)) => {

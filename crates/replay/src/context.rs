@@ -17,7 +17,8 @@ use shadowtee_database::ConnectionCount;
 use shadowtee_diff::{Comparator, Production, RunTraits};
 use shadowtee_interceptor::ContextFreeRecordings;
 use shadowtee_masking::{
-    DeclaredHosts, Direction, Masker, Policy, hide_environment, list_secret_arguments,
+    DeclaredHosts, Direction, EnvironmentSecrets, Masker, Policy, hide_environment,
+    list_secret_arguments,
 };
 use shadowtee_sandbox::SandboxSpec;
 use shadowtee_state::StateError;
@@ -123,6 +124,7 @@ impl RunContext {
                 arguments.filter(|it| !it.contains(char::is_whitespace)).flat_map(|it| [it, "\n"]),
             );
         }
+        let secret_arguments = BTreeMap::from([("command".to_owned(), secret_lines)]);
         let control = run.spec.control.clone().ok_or(ReplayError::NoControl(run.id))?;
         let signer = TokenSigner::create(&run.spec.replay.jwt, masker.policy())?;
         let traits = RunTraits {
@@ -131,7 +133,10 @@ impl RunContext {
             has_virtual_clock: run.spec.replay.virtual_clock,
         };
         let measurements = host.measurements.get_measurements(run.id);
-        let comparator = Comparator::new(&run.spec.compare, Arc::new(masker.clone()), traits)
+        let environments = run.spec.iter_environments_mut().map(|environment| &*environment);
+        let secrets = EnvironmentSecrets::collect(environments.chain([&secret_arguments]));
+        let verdict_masker = Arc::new(masker.clone().with_secrets(secrets));
+        let comparator = Comparator::new(&run.spec.compare, verdict_masker, traits)
             .with_profile(measurements.profile.clone())
             .with_secret_finder(
                 signer.create_secret_finder([&control.config, &run.spec.candidate.config]),
@@ -162,7 +167,7 @@ impl RunContext {
             input_changes: RefCell::default(),
             local_inputs,
             cleared_booleans: RefCell::default(),
-            secret_arguments: [("command".into(), secret_lines)].into(),
+            secret_arguments,
             failure: RefCell::default(),
             failure_signal: Notify::new(),
             control,

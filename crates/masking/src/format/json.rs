@@ -157,7 +157,10 @@ impl<'a> Walker<'a> {
                 let text = reader.read_string()?;
                 !may_be_json(&text) && self.is_known_clean(&text) && cursor.admits_text(&text)
             }
-            Some(b'0'..=b'9') => reader.read_number()?.len() < MIN_CARD_LENGTH,
+            Some(b'0'..=b'9') => {
+                let literal = reader.read_number()?;
+                literal.len() < MIN_CARD_LENGTH && cursor.admits_number(literal)
+            }
             _ => false,
         };
         if !is_unchanged {

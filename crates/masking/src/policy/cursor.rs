@@ -373,7 +373,16 @@ impl<'a> Cursor<'a> {
     /// Whether the declared type, if any, allows a `keep` rule to apply to `text`.
     #[inline(always)]
     pub fn admits_text(self, text: &str) -> bool {
-        self.get_value_type().is_none_or(|value_type| value_type.admits_text(text))
+        self.get_value_type()
+            .is_none_or(|value_type| value_type.admits_text(text, self.get_version()))
+    }
+
+    /// Like [`Self::admits_text`], for the `literal` of a number.
+    #[inline(always)]
+    pub fn admits_number(self, literal: &str) -> bool {
+        self.get_value_type() != Some(ValueType::Word)
+            || self.get_version() < Version::V7
+            || self.admits_text(literal)
     }
 
     /// Whether this field is removed, because its presence would show the value that a rule redacts.

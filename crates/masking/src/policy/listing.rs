@@ -64,6 +64,19 @@ impl Policy {
         })
     }
 
+    /// Lists the entries of the file's `types`, as [`Self::list_kept_fields`] does, each with its type's name.
+    pub fn list_typed_fields(&self) -> impl Iterator<Item = ((&str, Vec<&str>), &'static str)> {
+        self.list_sections().flat_map(|section| {
+            let rules = section.rules.iter().filter_map(|rule| Some((rule, rule.value_type?)));
+            rules.flat_map(move |(rule, value_type)| {
+                rule.patterns.iter().map(move |pattern| {
+                    let keys = pattern.iter().map(Segment::as_key).collect();
+                    ((&*section.name, keys), value_type.get_name())
+                })
+            })
+        })
+    }
+
     /// Whether `keep_sensitive` or a preset keeps the field at `keys`, in the section of `request`.
     pub fn is_reviewed(&self, direction: Direction, request: &Request, keys: &[String]) -> bool {
         let route_rules = self.find_route(direction, request).map(|route| &route.rules);

@@ -10,21 +10,23 @@ pub enum Version {
     V3 = 3,
     V4,
     V5,
-    #[default]
     V6,
+    #[default]
+    V7,
 }
 
 /// The version under which this release activates a policy.
 pub const ALGORITHM_VERSION: u32 = Version::CURRENT as u32;
-const CURRENT_MARKER: &str = "\n# shadowtee algorithm version 6\n";
-const MARKERS: [(Version, &str); 3] = [
+const CURRENT_MARKER: &str = "\n# shadowtee algorithm version 7\n";
+const MARKERS: [(Version, &str); 4] = [
     (Version::V4, "\n# shadowtee algorithm version 4\n"),
     (Version::V5, "\n# shadowtee algorithm version 5\n"),
+    (Version::V6, "\n# shadowtee algorithm version 6\n"),
     (Version::CURRENT, CURRENT_MARKER),
 ];
 
 impl Version {
-    pub const CURRENT: Self = Self::V6;
+    pub const CURRENT: Self = Self::V7;
 }
 
 fn split_marker(text: &str) -> (&str, Version) {

@@ -128,7 +128,8 @@ impl Tokenizer {
             (true, _) => get_calling_code_length(&digits),
             (_, true) => 2 + get_calling_code_length(&digits[2..]),
             _ => 0,
-        };
+        }
+        .min(digits.len());
         match find_brand_prefix_length(&digits, true) {
             Some(length) if prefix_length == 0 => self.write_card(&digits, length, &mut token),
             _ => {

@@ -78,3 +78,26 @@ fn an_argument_that_can_be_a_secret_is_encrypted() {
     key.decrypt_arguments(&mut command).unwrap();
     assert_eq!(command, original);
 }
+
+#[test]
+fn an_argument_with_several_groups_of_digits_is_encrypted_unless_it_is_an_address() {
+    let text = "app --license=48213-90731-55102-77431 4821.9073 --bind=127.0.0.1:8080 http://192.0.2.17:8080/ 1.2.3";
+    let mut command = Vec::from_iter(text.split(' ').map(String::from));
+    Key::from_bytes([7; 32]).encrypt_arguments(&mut command);
+    let expected = "app *** *** --bind=127.0.0.1:8080 http://192.0.2.17:8080/ 1.2.3";
+    assert_eq!(hide_encrypted_arguments(&command).join(" "), expected);
+}
+
+#[test]
+fn a_verdicts_text_has_no_secret_of_an_environment() {
+    let environment =
+        [("KEY", "qT7vLw2Z/pX9mKd4"), ("MODE", "production"), ("BUILD", "2027.01.10-a")]
+            .map(|(name, value)| (name.to_owned(), value.to_owned()));
+    let secrets = shadowtee_masking::EnvironmentSecrets::collect([&environment.into()]);
+    let masker = crate::create_masker("").with_secrets(secrets);
+    let text = "GET /routes?k=qT7vLw2Z%2FpX9mKd4&mode=production&build=2027.01.10-a";
+    assert_eq!(
+        masker.scrub_new_text(text, &[b"build=2027.01.10-a"]),
+        "GET /routes?k=${KEY}&mode=production&build=2027.01.10-a"
+    );
+}

@@ -49,7 +49,7 @@ fn rounds_numeric_point_and_geometry_columns() {
         (ColumnType::Numeric, "NaN", Some("NaN")),
         (other("point"), "(51.5073,-0.1277)", Some("(51.51,-0.13)")),
         (other("geography"), &lines[0], Some(&*lines[1])),
-        (other("geometry"), &lines[0][..40], None),
+        (other("geometry"), &lines[0][..40], Some("POINT(0 0)")),
         (other("hstore"), "\"name\"=>\"Ann\"", None),
     ] {
         let mut masker =

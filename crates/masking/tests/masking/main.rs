@@ -1,5 +1,6 @@
 //! Tests of the public API.
 
+mod arbitrary_values;
 mod bodies;
 mod cleared_booleans;
 mod codecs;

@@ -127,3 +127,51 @@ fn the_type_word_keeps_only_dictionary_words() {
         assert_eq!(mask_body(policy, JSON, &body), mask_body("", JSON, &body), "{value}");
     }
 }
+
+#[test]
+fn no_type_keeps_a_name_or_an_address_of_common_words() {
+    for type_name in ["number", "time", "uuid", "label", "id", "word"] {
+        let policy = format!("shared = {{ keep = ['body.a'], types.{type_name} = ['body.a'] }}");
+        for value in [
+            "14 High Street",
+            "Flat 3, 27 Main Street 90210",
+            "Bill Long",
+            "high street",
+            "Jowan%20Penhaligon",
+        ] {
+            let body = serde_json::json!({ "a": value }).to_string();
+            assert_eq!(mask_body(&policy, JSON, &body), mask_body("", JSON, &body), "{type_name}");
+        }
+        assert_body(&policy, JSON, r#"{"a":["all","in progress","12",12]}"#);
+    }
+}
+
+#[test]
+fn the_type_word_tokenizes_a_long_json_number_as_it_does_its_text() {
+    let policy = "shared = { keep = ['body.a'], types.word = ['body.a'] }";
+    assert_body(policy, JSON, r#"{"a":«48213907»}"#);
+    assert_body(policy, JSON, r#"{"a":[«447700900123»,"«447700900123»",-«4821»,120]}"#);
+}
+
+#[test]
+fn the_types_time_and_uuid_keep_no_name() {
+    let policy = "[shared]
+        keep = ['body.at', 'body.id']
+        types = { time = ['body.at'], uuid = ['body.id'] }";
+    let times = r#""2026-01-31T12:00:00Z","Sat, 31 Jan 2026 12:00:00 GMT","9:30 am",1769860800"#;
+    assert_body(policy, JSON, &format!(r#"{{"at":[{times},"«Fairweather»"]}}"#));
+    assert_body(
+        policy,
+        JSON,
+        r#"{"id":["6d92078a-8246-4ba4-ae5b-76104861e7dc",7,"«Fairweather»"]}"#,
+    );
+}
+
+#[test]
+fn a_short_value_of_the_type_phone_has_the_token_of_an_integer() {
+    assert_body(
+        "shared.types.phone = ['body.to']",
+        JSON,
+        r#"{"to":["«5»",«25»,"«555»","«4412»"]}"#,
+    );
+}

@@ -50,3 +50,17 @@ fn a_policy_of_version_5_keeps_postcode_keys_and_encrypted_environments() {
     assert_eq!(masker.mask_exchange(Direction::Inbound, &exchange).unwrap().request.body, body[..]);
     assert!(stored.is_earlier_version_of(&Policy::parse("").unwrap()));
 }
+
+#[test]
+fn a_policy_of_version_6_keeps_what_its_types_admitted() {
+    let text = "[shared]
+        keep = ['body.a', 'body.b', 'body.c']
+        types = { number = ['body.a'], word = ['body.b'], id = ['body.c'], phone = ['body.d'] }";
+    let stored =
+        Policy::parse_stored(&format!("{text}\n# shadowtee algorithm version 6\n")).unwrap();
+    let body = br#"{"a":"14 High Street","b":48213907,"c":"Ann Lee","d":["44","999","5"]}"#;
+    let exchange = build_exchange("POST /", &[("content-type", "application/json")], body);
+    let mut masker = Masker::new(&Key::from_bytes([7; 32]), &stored);
+    assert_eq!(masker.mask_exchange(Direction::Inbound, &exchange).unwrap().request.body, body[..]);
+    assert!(stored.is_earlier_version_of(&Policy::parse(text).unwrap()));
+}

@@ -3,11 +3,11 @@
 mod literals;
 mod value;
 
-use shadowtee_masking::Masker;
+use shadowtee_masking::{ColumnMasker, ColumnType, Masker};
 
 pub(crate) use self::literals::LiteralMasker;
 pub(crate) use self::value::ValueMasker;
-use crate::schema::{Column, Table};
+use crate::schema::{Column, QualifiedName, Table};
 
 const NULL_FIELD: &str = "\\N";
 /// Each character that `COPY TO` escapes, and the letter that follows the backslash.
@@ -20,6 +20,23 @@ const ESCAPES: [(char, char); 7] = [
     ('\x0c', 'f'),
     ('\x0b', 'v'),
 ];
+
+impl Table {
+    /// Returns the masker of the scalars of `column`, by the rules of this table or of the one that it inherits.
+    pub fn create_column_masker(
+        &self,
+        masker: &Masker,
+        column: &str,
+        column_type: ColumnType,
+    ) -> ColumnMasker {
+        fn split_name(name: &QualifiedName) -> (&str, &str) {
+            (&name.schema, &name.name)
+        }
+        let ancestors = self.ancestors.iter().map(split_name);
+        let (schema, name) = masker.find_rule_table(split_name(&self.root_name), ancestors, column);
+        masker.create_column_masker(schema, name, column, column_type)
+    }
+}
 
 /// Masks `values` of `column` as a snapshot would. The error contains no value.
 pub fn mask_column_values(
@@ -146,7 +163,7 @@ fn escape_field(value: &str, output: &mut String) {
 mod tests {
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
-    use shadowtee_masking::{ColumnType, Key, Policy};
+    use shadowtee_masking::{Key, Policy};
 
     use super::*;
     use crate::schema::ValueType;

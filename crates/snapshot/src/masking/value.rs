@@ -21,9 +21,8 @@ pub(crate) enum ValueMasker {
 
 impl ValueMasker {
     pub(crate) fn new(masker: &Masker, table: &Table, column: &Column) -> Self {
-        let name = &table.root_name;
         Self::from_type(&column.value_type, &|column_type| {
-            masker.create_column_masker(&name.schema, &name.name, &column.name, column_type)
+            table.create_column_masker(masker, &column.name, column_type)
         })
     }
 

@@ -68,6 +68,8 @@ pub struct Table {
     pub name: QualifiedName,
     /// The name under which the policy knows it: for a partition, that of its root table.
     pub root_name: QualifiedName,
+    /// The tables that it `INHERITS` from, the nearest first.
+    pub ancestors: Vec<QualifiedName>,
     /// False for a partitioned table, whose rows are in its partitions.
     pub has_storage: bool,
     /// The columns, in order.
@@ -219,6 +221,10 @@ impl DatabaseSchema {
             Some(Table {
                 name: QualifiedName::from_row(row, "schema", "name")?,
                 root_name: QualifiedName::from_row(row, "root_schema", "root_name")?,
+                ancestors: (row.get::<_, Vec<String>>("ancestor_schemas").into_iter())
+                    .zip(row.get::<_, Vec<String>>("ancestor_names"))
+                    .map(|(schema, name)| QualifiedName { schema, name })
+                    .collect(),
                 has_storage: row.get("has_storage"),
                 columns: columns.map(|row| convert_column(row, &types)).collect(),
                 constraints: constraints.map(|row| convert_constraint(row)).collect(),

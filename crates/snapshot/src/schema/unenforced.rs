@@ -64,9 +64,7 @@ pub async fn list_unenforced_constraints(
 fn list_masked_columns<'a>(table: &'a Table, masker: &Masker) -> Vec<&'a Column> {
     let is_masked = |column: &&Column| match &column.value_type {
         ValueType::Scalar(column_type @ (ColumnType::Boolean | ColumnType::Other(_))) => {
-            let (name, column_type) = (&table.root_name, column_type.clone());
-            let masker =
-                masker.create_column_masker(&name.schema, &name.name, &column.name, column_type);
+            let masker = table.create_column_masker(masker, &column.name, column_type.clone());
             masker.clears_booleans() || masker.tokenizes_intervals()
         }
         _ => false,
