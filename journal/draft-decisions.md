@@ -1,5 +1,7 @@
 # A draft that works and can be reviewed
 
+The limit of 30 decisions, the rules for reference tables and the constant for countries were [replaced](draft-evidence.md).
+
 ## Problem
 
 On pretix, the draft had 2,930 lines and about 900 kept fields, and 1 of its first 7 verdicts was right. It tokenized `{"item": 2}` but kept the key, stored the tenant's slug

@@ -84,6 +84,11 @@ impl<Field: Clone + Ord> JoinIndex<Field> {
         }
     }
 
+    /// Iterates over the sets of fields that are named after one identifier.
+    pub fn list_identifier_groups(&self) -> impl Iterator<Item = &BTreeSet<Field>> {
+        self.by_identifier.values()
+    }
+
     /// Lists the pairs of joined fields for which `get_action` returns `Keep` and `Tokenize`.
     pub fn list_broken_joins(
         &self,

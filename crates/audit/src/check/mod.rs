@@ -17,6 +17,7 @@ use shadowtee_snapshot::{Column, ConstraintKind, QualifiedName, Table};
 use crate::database::{TableSample, get_policy_name, list_fields};
 use crate::joins::{BrokenJoin, JoinIndex};
 use crate::migration_history::is_migration_history;
+use crate::suggest::list_outdated_rules;
 use crate::{AuditError, DatabaseSample, Sample};
 
 /// What is wrong. The variants up to `UnusedRule` are errors.
@@ -105,6 +106,9 @@ pub async fn check_policy(
         }
     }
     checker.check_joins();
+    for message in Box::pin(list_outdated_rules(policy, samples, database)).await? {
+        checker.report(FindingKind::DoubtfulKeep, message);
+    }
     Ok(checker.findings.into_iter().collect())
 }
 

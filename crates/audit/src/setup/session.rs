@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shadowtee_capture::Exchange;
+use shadowtee_capture::{Exchange, Failure, Outcome};
 use shadowtee_masking::{Direction, Key, Masker, Policy, split_name_words};
 
 use crate::Sample;
@@ -83,7 +83,39 @@ pub fn choose_session_keys(samples: &[Sample]) -> Vec<Choice> {
         requests.retain(|values| !values.contains_key(&(choice.kind, choice.name.clone())));
         choices.push(choice);
     }
+    if let Some(choice) = find_csrf_cookie(samples, &choices) {
+        let index = choices.iter().position(|choice| choice.kind == "cookie");
+        choices.insert(index.unwrap_or(choices.len()), choice);
+        choices.truncate(MAX_SOURCE_COUNT);
+    }
     choices
+}
+
+/// Finds the CSRF cookie of a form that is submitted before any of `choices` identifies its user, as Django's
+/// login is. The form's token is valid only if the form and its submission are replayed in one session.
+fn find_csrf_cookie(samples: &[Sample], choices: &[Choice]) -> Option<Choice> {
+    let inbound = samples.iter().filter(|sample| sample.direction == Direction::Inbound);
+    let exchanges = Vec::from_iter(inbound.map(|sample| &sample.exchange));
+    let mut masker = Masker::new(&Key::generate(), &Policy::default());
+    let mut submissions = exchanges.iter().filter(|exchange| exchange.request.method == "POST");
+    let name = submissions.find_map(|exchange| {
+        let outcome = Outcome::Failure(Failure::Reset);
+        let request = Exchange { request: exchange.request.clone(), outcome };
+        let sources = list_sources(&mut masker, &request);
+        let has_key = choices.iter().any(|it| sources.contains_key(&(it.kind, it.name.clone())));
+        let mut names = sources.into_keys().filter(|(kind, _)| *kind == "cookie" && !has_key);
+        names.find(|(_, name)| name.to_lowercase().contains("srf")).map(|(_, name)| name)
+    })?;
+    let values = Vec::from_iter(exchanges.iter().filter_map(|exchange| {
+        crate::sample::list_cookies(exchange).find(|cookie| cookie.0 == name).map(|cookie| cookie.1)
+    }));
+    let coverage = values.len() as f64 / exchanges.len() as f64;
+    Some(Choice {
+        kind: "cookie",
+        name,
+        session_count: BTreeSet::from_iter(values).len(),
+        coverage,
+    })
 }
 
 fn choose_source(requests: &[SourceValues], total_count: f64) -> Option<Choice> {

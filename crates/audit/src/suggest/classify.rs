@@ -66,7 +66,10 @@ pub const UNKNOWN_SUBJECT: Suggestion = Suggestion(
 );
 pub const CATALOG_NAME: Suggestion =
     Suggestion(Action::Tokenize, "a word that names a catalog's row");
+pub const SETTING: Suggestion = Suggestion(Action::Tokenize, "a setting, which can be a password");
+pub const COUNTRY: Suggestion = Suggestion(Action::Keep, "the code of an address's country");
 pub const BOOLEAN: Suggestion = Suggestion(Action::Keep, "boolean");
+pub const CATALOG_BOOLEAN: Suggestion = Suggestion(Action::Keep, "a boolean of a catalog's row");
 pub const CLEARED_BOOLEAN: Suggestion =
     Suggestion(Action::Tokenize, "a boolean, which becomes false");
 pub const FOREIGN_KEY: Suggestion = Suggestion(Action::Keep, "foreign key");

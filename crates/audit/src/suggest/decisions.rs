@@ -4,12 +4,16 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use heck::ToSnakeCase;
-use shadowtee_masking::{Action, has_only_state_words, names_people, split_name_words};
+use shadowtee_masking::{
+    Action, Sensitivity, classify_path, has_only_state_words, names_people, split_name_words,
+};
 
 use super::classify::{
-    AMOUNT, CATALOG_NAME, CLEARED_BOOLEAN, GRAPHQL_DOCUMENT, IDENTIFIER, REFERENCE, UNKNOWN_SUBJECT,
+    CATALOG_BOOLEAN, CATALOG_NAME, CLEARED_BOOLEAN, COUNTRY, GRAPHQL_DOCUMENT, IDENTIFIER,
+    REFERENCE, SETTING, UNKNOWN_SUBJECT,
 };
 use super::draft::{Draft, Field};
+use super::reference_data::may_be_secret;
 use super::value_joins::ValueJoin;
 
 /// Why a person must decide. An earlier variant ranks higher.
@@ -21,6 +25,10 @@ pub enum DecisionKind {
     Repaired,
     /// Kept values that a join or a constraint needs.
     KeptIdentifier,
+    /// The kept codes of the countries of addresses.
+    KeptCountry,
+    /// Kept booleans, numbers and times of a table that looks like a catalog.
+    KeptCatalog,
     /// Kept labels, of which a sampled one is not a dictionary word.
     KeptText,
     /// Tokenized labels or numbers that the service reads.
@@ -49,6 +57,12 @@ impl DecisionKind {
             }
             Self::KeptIdentifier => {
                 "Identifiers, stored in clear. Tokenize them if they identify a person or grant access."
+            }
+            Self::KeptCountry => {
+                "The countries of addresses, stored in clear. A service that validates them refuses a token."
+            }
+            Self::KeptCatalog => {
+                "Values of a table that looks like a catalog, stored in clear. Mask them if its rows describe people."
             }
             Self::KeptText => {
                 "Labels, stored in clear, of which some are not dictionary words. Tokenize them if they are personal."
@@ -80,7 +94,7 @@ impl Draft {
     /// Returns the kind of the decision that `field` needs, if it needs one.
     fn classify_decision(&self, field: &Field) -> Option<DecisionKind> {
         let (suggestion, values) = (self.suggestions[field], &self.summaries[field]);
-        if !self.is_selectable(field) || self.value_types.get(field) == Some(&"word") {
+        if !self.is_selectable(field) {
             return None;
         }
         if suggestion.0 != Action::Keep {
@@ -88,7 +102,7 @@ impl Draft {
             let is_label = is_undecided && values.may_select_branch() && field.keys[0] != "cookie";
             return match suggestion {
                 CLEARED_BOOLEAN => Some(DecisionKind::ClearedBoolean),
-                CATALOG_NAME => Some(DecisionKind::MaskedLabel),
+                CATALOG_NAME | SETTING => Some(DecisionKind::MaskedLabel),
                 _ => is_label.then_some(DecisionKind::MaskedLabel),
             };
         }
@@ -97,12 +111,14 @@ impl Draft {
         let is_unconfirmed_key = field.keys[0] == "path"
             && values.is_observed
             && !self.identifiers.has_table(&field.get_noun());
-        let is_column = field.get_table().is_some() && field.keys.len() == 1;
-        let may_be_text =
-            if is_column { self.text_columns.contains(field) } else { suggestion != AMOUNT };
-        let has_text = values.has_text() || (values.value_count == 0 && may_be_text);
-        if is_identifier && (has_text || is_unconfirmed_key) {
+        let value_type = self.value_types.get(field).copied();
+        let has_text = values.has_text() || matches!(value_type, Some("label" | "id"));
+        if (is_identifier && (has_text || is_unconfirmed_key)) || value_type == Some("id") {
             Some(DecisionKind::KeptIdentifier)
+        } else if suggestion == COUNTRY {
+            Some(DecisionKind::KeptCountry)
+        } else if suggestion == CATALOG_BOOLEAN || (suggestion == REFERENCE && !has_text) {
+            Some(DecisionKind::KeptCatalog)
         } else if !has_text || values.has_enumeration || suggestion == GRAPHQL_DOCUMENT {
             None
         } else if values.list_texts().next().is_none() || values.has_only_words() {
@@ -123,13 +139,40 @@ impl Draft {
         }
     }
 
-    /// Whether no name of the tokenized `decision` or of its subjects can be a fact about a person.
+    fn has_setting(&self, decision: &Decision) -> bool {
+        decision.fields.iter().any(|field| self.suggestions[field] == SETTING)
+    }
+
+    /// Whether `decision` keeps only what the type `word` admits, if it is kept.
+    pub fn is_limited_to_words(&self, decision: &Decision) -> bool {
+        let mut fields = decision.fields.iter();
+        self.has_setting(decision)
+            || match decision.kind {
+                DecisionKind::Repaired => {
+                    fields.all(|field| self.summaries[field].has_only_words())
+                }
+                DecisionKind::KeptWord => fields.all(|field| self.suggestions[field] == REFERENCE),
+                _ => false,
+            }
+    }
+
+    /// Whether no name of the tokenized `decision` or of its subjects can be a fact about a person or a secret,
+    /// and it keeps only dictionary words or small numbers. A service also needs the secret that it checks.
     pub fn is_known_safe(&self, decision: &Decision) -> bool {
+        let names_secret = |field: &Field| {
+            classify_path(&[field.get_name()]) > Sensitivity::Unknown
+                && self.suggestions[field] != CATALOG_NAME
+                || may_be_secret(field)
+        };
         decision.fields.iter().all(|field| {
-            self.suggestions[field] != UNKNOWN_SUBJECT
-                && field.keys.iter().all(|key| has_only_state_words(key))
-                && !field.keys.iter().any(|key| names_people(key))
-                && field.get_name() != "code"
+            let (suggestion, values) = (self.suggestions[field], &self.summaries[field]);
+            suggestion != UNKNOWN_SUBJECT
+                && field.keys.iter().all(|key| has_only_state_words(key) && !names_people(key))
+                && !names_secret(field)
+                && (values.has_only_words()
+                    || values.has_only_small_numbers()
+                    || suggestion == CATALOG_NAME
+                    || self.has_setting(decision))
         })
     }
 
@@ -169,9 +212,8 @@ impl Draft {
         personal_fields
     }
 
-    /// Returns every decision, in the order of rank. Words that only reference tables have need none, and
-    /// get the type `word`.
-    pub fn list_decisions(&mut self, joins: &[ValueJoin]) -> Vec<Decision> {
+    /// Returns every decision, in the order of rank.
+    pub fn list_decisions(&self, joins: &[ValueJoin]) -> Vec<Decision> {
         let fields = self.summaries.keys();
         let kinds =
             BTreeMap::from_iter(fields.filter_map(|it| Some((it, self.classify_decision(it)?))));
@@ -193,12 +235,6 @@ impl Draft {
             let kind = fields.iter().map(|field| kinds[field]).min()?;
             Some(Decision { name, kind, fields: fields.into_iter().cloned().collect() })
         }));
-        let is_reference_word = |decision: &mut Decision| {
-            decision.kind == DecisionKind::KeptWord
-                && decision.fields.iter().all(|field| self.suggestions[field] == REFERENCE)
-        };
-        let word_fields = decisions.extract_if(.., is_reference_word).flat_map(|it| it.fields);
-        self.value_types.extend(Vec::from_iter(word_fields.map(|field| (field, "word"))));
         decisions.sort_by_cached_key(|Decision { kind, fields, .. }| {
             let count_values = |is_selected: fn(&&Field) -> bool| -> usize {
                 fields.iter().filter(is_selected).map(|it| self.summaries[it].value_count).sum()
@@ -220,6 +256,10 @@ fn get_group_name(field: &Field, kind: DecisionKind) -> String {
     let is_parameter = field.keys[0] == "path";
     match words[..] {
         _ if is_parameter && kind == DecisionKind::KeptIdentifier => "path_id".into(),
+        _ if kind == DecisionKind::KeptCountry => "address_country".into(),
+        _ if kind == DecisionKind::KeptCatalog => {
+            field.get_table().unwrap_or(&name).to_snake_case()
+        }
         ["name"] if kind == DecisionKind::MaskedLabel => format!(
             "{}_name",
             field.get_table().unwrap_or(&field.keys[field.keys.len().saturating_sub(2)])

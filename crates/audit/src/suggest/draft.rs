@@ -45,6 +45,10 @@ impl Field {
         Some(self.section.strip_prefix("table.")?.trim_matches(['"', '\'']))
     }
 
+    pub fn is_column(&self) -> bool {
+        self.get_table().is_some() && self.keys.len() == 1
+    }
+
     pub fn get_name(&self) -> &str {
         &self.keys[self.keys.len() - 1]
     }
@@ -96,15 +100,20 @@ pub struct Draft {
     pub suggestions: BTreeMap<Field, Suggestion>,
     /// The constants of `redact_as`.
     pub constants: BTreeMap<Field, String>,
-    /// The key in `types` that the sampled values of an input fit.
+    /// The key in `types` of each field that has one if it is kept. `phone` is for a tokenized one.
     pub value_types: BTreeMap<Field, &'static str>,
     /// The objects that have a generated integer as a key.
     pub id_maps: BTreeSet<Field>,
+    /// The objects that have a key which is other data.
+    pub data_maps: BTreeSet<Field>,
+    /// The fields of messages that were only ever `true` or `on`.
+    pub flags: BTreeSet<Field>,
     pub maps: BTreeMap<Field, MapKind>,
     pub joins: JoinIndex<Field>,
     /// The sampled values of each field that no preset classifies.
     pub summaries: BTreeMap<Field, ValueSummary>,
     pub key_values: KeyValues,
+    /// The columns of a text or JSON type.
     pub text_columns: BTreeSet<Field>,
     /// Each column of a foreign key, and the column that it references.
     pub foreign_keys: Vec<[Field; 2]>,
@@ -147,6 +156,9 @@ impl Draft {
         let object = Field { section: field.section.clone(), keys: parents.into() };
         if kind == MapKind::GeneratedKeys && !is_uuid(raw_key) {
             self.id_maps.insert(object.clone());
+        }
+        if kind == MapKind::DataKeys {
+            self.data_maps.insert(object.clone());
         }
         let known_kind = self.maps.entry(object).or_insert(kind);
         *known_kind = kind.max(*known_kind);

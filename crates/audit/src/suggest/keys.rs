@@ -15,7 +15,7 @@ const MIN_MAP_KEY_COUNT: usize = 6;
 /// This many exchanges show that a word does not depend on their personal values.
 const MIN_INDEPENDENT_USE_COUNT: usize = 3;
 
-fn split_words(text: &str) -> impl Iterator<Item = String> {
+pub fn split_words(text: &str) -> impl Iterator<Item = String> {
     let words = text.split(|symbol: char| !symbol.is_alphanumeric());
     words.filter(|word| word.len() > 2).map(str::to_lowercase)
 }

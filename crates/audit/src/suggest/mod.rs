@@ -1,8 +1,10 @@
 //! Drafts a commented policy.
 
+mod address_labels;
 mod classify;
 mod decisions;
 mod draft;
+mod earlier_drafts;
 mod hosts;
 mod identifiers;
 mod key_values;
@@ -13,6 +15,7 @@ mod render;
 mod repair;
 mod routes;
 mod signatures;
+mod spelled_names;
 mod tables;
 mod templates;
 mod value_joins;
@@ -21,15 +24,13 @@ mod value_types;
 
 use decisions::{Decision, DecisionKind};
 use draft::Draft;
+pub(crate) use earlier_drafts::list_outdated_rules;
 pub(crate) use hosts::TenantHosts;
 use shadowtee_masking::Action;
 pub(crate) use signatures::{find_jwt_algorithm, find_variable};
 pub(crate) use tables::build_field;
 
 use crate::{AuditError, DatabaseSample, Sample};
-
-/// The most decisions that a person has to review.
-const MAX_DECISION_COUNT: usize = 30;
 
 /// A policy whose tokenized decisions can still be changed. Its only sampled values are the constants for
 /// validated labels.
@@ -51,11 +52,11 @@ impl PolicyDraft {
     pub fn render_variant(&self, kept_indexes: &[usize]) -> String {
         let mut decisions = self.decisions.clone();
         kept_indexes.iter().for_each(|&index| decisions[index].kind = DecisionKind::Repaired);
-        self.render_decisions(decisions, MAX_DECISION_COUNT + kept_indexes.len())
+        self.render_decisions(decisions)
     }
 
     /// Records that the control needs the values of the decision at `index`. It becomes kept if its names
-    /// are known to be safe, or with `keeps_unknown`. Returns its name, and whether it is kept.
+    /// and values are known to be safe, or with `keeps_unknown`. Returns its name, and whether it is kept.
     pub fn repair_decision(&mut self, index: usize, keeps_unknown: bool) -> (&str, bool) {
         let is_kept = keeps_unknown || self.draft.is_known_safe(&self.decisions[index]);
         let decision = &mut self.decisions[index];
@@ -65,18 +66,17 @@ impl PolicyDraft {
 
     /// Counts the decisions in the text of the policy.
     pub fn count_decisions(&self) -> usize {
-        self.decisions.len().min(MAX_DECISION_COUNT)
+        self.decisions.len()
     }
 
     /// Returns the text of the policy.
     pub fn render(&self) -> String {
-        self.render_decisions(self.decisions.clone(), MAX_DECISION_COUNT)
+        self.render_decisions(self.decisions.clone())
     }
 
-    fn render_decisions(&self, mut decisions: Vec<Decision>, max_count: usize) -> String {
+    fn render_decisions(&self, mut decisions: Vec<Decision>) -> String {
         decisions.sort_by_key(|decision| decision.kind);
-        let (listed, omitted) = decisions.split_at(max_count.min(decisions.len()));
-        render::render_policy(&self.draft, listed, omitted)
+        render::render_policy(&self.draft, &decisions)
     }
 }
 
@@ -111,19 +111,21 @@ pub async fn draft_policy(
     if let Some(database) = database {
         tables::draft_tables(database, &personal_words, &mut draft);
     }
-    draft.replace_validated_labels();
+    draft.keep_country_codes();
+    draft.replace_fixed_labels();
     draft.extend_enums();
     let joins = draft.list_value_joins();
     draft.keep_joined_fields(&joins);
     draft.keep_column_booleans();
     draft.extend_identifiers();
+    draft.tokenize_spelled_names(&joins);
     draft.unify_joined_fields();
     draft.tokenize_joined_fields(&joins);
     draft.unify_joined_fields();
     if let Some(database) = database {
         repair::repair_constraints(database, &mut draft).await?;
     }
-    draft.declare_number_types();
+    draft.declare_types(&joins);
     let decisions = draft.list_decisions(&joins);
     Ok(PolicyDraft { draft, decisions })
 }

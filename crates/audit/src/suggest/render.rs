@@ -8,10 +8,10 @@ use super::classify::Suggestion;
 use super::decisions::Decision;
 use super::draft::{Draft, Field, MapKind, PRESET_REASON, Section};
 
-const INTRODUCTION: &str = "\
+pub const INTRODUCTION: &str = "\
 # A draft by shadowtee, from names, types and sampled values. Review each [decision.NAME], change its
-# `action` where it is wrong, and run `shadowtee policy check`. The sections after them keep only keys,
-# numbers, times, booleans, a schema's labels and dictionary words. Anything else is tokenized.
+# `action` where it is wrong, and run `shadowtee policy check`. Outside the decisions, only keys, amounts,
+# times and booleans with known names are kept, and a schema's labels. Anything else is tokenized.
 ";
 const MAX_LINE_LENGTH: usize = 120;
 /// In degrees.
@@ -85,25 +85,28 @@ pub fn format_presets(draft: &Draft) -> String {
     text
 }
 
-/// Returns the action on which the key `type_name` of `types` has an effect.
-fn get_typed_action(type_name: &str) -> Action {
-    match type_name {
-        "flag" => Action::Redact,
-        "phone" => Action::Tokenize,
-        _ => Action::Keep,
+/// Returns the key in `types` for `field`, which has `action`. A person can keep a decided field.
+fn choose_type(
+    draft: &Draft,
+    field: &Field,
+    action: Action,
+    is_decided: bool,
+    is_limited_to_words: bool,
+) -> Option<&'static str> {
+    match draft.value_types.get(field).copied() {
+        _ if action == Action::Redact => draft.flags.contains(field).then_some("flag"),
+        Some("phone") => Some("phone"),
+        Some("label") if is_limited_to_words => Some("word"),
+        name => name.filter(|_| action == Action::Keep || is_decided),
     }
 }
 
-/// A kept field of `omitted_decisions` gets the type `word`.
-pub fn render_policy(
-    draft: &Draft,
-    decisions: &[Decision],
-    omitted_decisions: &[Decision],
-) -> String {
+pub fn render_policy(draft: &Draft, decisions: &[Decision]) -> String {
     let mut rules = BTreeMap::<&str, Rules>::new();
     let mut named_keys = BTreeSet::new();
     let decided_fields = BTreeSet::from_iter(decisions.iter().flat_map(|it| &it.fields));
-    let word_fields = BTreeSet::from_iter(omitted_decisions.iter().flat_map(|it| &it.fields));
+    let word_decisions = decisions.iter().filter(|decision| draft.is_limited_to_words(decision));
+    let word_fields = BTreeSet::from_iter(word_decisions.flat_map(|it| &it.fields));
     for (field, &Suggestion(action, reason)) in &draft.suggestions {
         // `tokenize` is the default, and would override a `keep` below it.
         let is_parent = || action == Action::Tokenize && draft.list_subtree(field).nth(1).is_some();
@@ -113,16 +116,16 @@ pub fn render_policy(
         named_keys.extend(&field.keys);
         let selector = get_selector(field);
         let section = rules.entry(&field.section).or_default();
-        let word_type = word_fields.contains(field).then_some("word");
-        if let Some(name) = word_type.or(draft.value_types.get(field).copied())
-            && action == get_typed_action(name)
+        let is_decided = decided_fields.contains(field);
+        if let Some(name) =
+            choose_type(draft, field, action, is_decided, word_fields.contains(field))
         {
             section.types.entry(name).or_default().insert(selector.clone());
         }
         let (table_name, value) = match (action, draft.constants.get(field)) {
             (Action::Generalize, _) => ("generalize", COORDINATE_GRID.into()),
             (Action::Redact, Some(constant)) => ("redact_as", quote_string(constant)),
-            _ if decided_fields.contains(field) => continue,
+            _ if is_decided => continue,
             _ => {
                 section.lists.entry(action.to_string()).or_default().insert(selector, reason);
                 continue;
@@ -141,7 +144,7 @@ pub fn render_policy(
                 .insert(selector, "its keys look like data");
         }
     }
-    for object in draft.id_maps.iter().filter(|it| draft.maps[it] != MapKind::DataKeys) {
+    for object in draft.id_maps.difference(&draft.data_maps) {
         if draft.is_selectable(object) {
             let selector = get_selector(object);
             let types = &mut rules.entry(&object.section).or_default().types;

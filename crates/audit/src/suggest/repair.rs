@@ -23,7 +23,7 @@ pub async fn repair_constraints(
     // The suggestion that each column had before its first constant, and the constants tried.
     let mut attempts = BTreeMap::<Field, (Suggestion, usize)>::new();
     for round in 0..=MAX_ROUND_COUNT {
-        let Ok(policy) = Policy::parse(&render_policy(draft, &[], &[])) else { break };
+        let Ok(policy) = Policy::parse(&render_policy(draft, &[])) else { break };
         let violations = list_violations(&Masker::new(&Key::generate(), &policy), database).await?;
         let mut has_changed = false;
         for violation in violations.iter().filter(|_| round < MAX_ROUND_COUNT) {

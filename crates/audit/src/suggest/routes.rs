@@ -102,11 +102,10 @@ pub fn draft_routes(samples: &[Sample], personal_words: &PersonalWords, draft: &
     documents.retain(|field| !observed_text_fields.contains(field));
     for (field, values) in &summaries {
         let field = field.clone();
-        // A client can send any text, whatever the samples had. A flag shows its value in any message.
-        let is_input = field.section.starts_with("inbound") && field.is_received();
-        let value_type = values.find_value_type().filter(|&name| is_input || name == "flag");
-        let value_type = value_type.filter(|_| observed_text_fields.contains(&field));
-        draft.value_types.extend(value_type.map(|name| (field.clone(), name)));
+        if observed_text_fields.contains(&field) && values.has_only(|it| it == "true" || it == "on")
+        {
+            draft.flags.insert(field.clone());
+        }
         // A token's subject is the key of its user, and too short to be joined by its values.
         if field.keys == ["claim", "sub"]
             && values.has_only_generated_keys()

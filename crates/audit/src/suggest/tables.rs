@@ -11,13 +11,13 @@ use shadowtee_masking::{
 use shadowtee_snapshot::{Column, ConstraintKind, QualifiedName, Table};
 
 use super::classify::{
-    AMOUNT, API_KEY, BOOLEAN, CATALOG_NAME, CONSTRAINED, COORDINATE, FOREIGN_KEY, IDENTIFIER,
-    MISFIT, NEUTRAL, PERSONAL, REFERENCE, SENSITIVE, Suggestion, TIMESTAMP, UNKNOWN, USER_NAME,
-    classify_boolean, classify_field, restrict_by_owner, restrict_by_subject,
+    AMOUNT, API_KEY, CONSTRAINED, COORDINATE, FOREIGN_KEY, IDENTIFIER, MISFIT, NEUTRAL, PERSONAL,
+    SENSITIVE, Suggestion, TIMESTAMP, UNKNOWN, USER_NAME, classify_boolean, classify_field,
+    restrict_by_owner, restrict_by_subject,
 };
 use super::draft::{Draft, Field};
 use super::keys::{KeyCounts, PersonalWords};
-use super::reference_data::{is_catalog_name, is_reference_data, is_setting};
+use super::reference_data::classify_reference_data;
 use super::render::quote_string;
 use super::value_summary::ValueSummary;
 use crate::DatabaseSample;
@@ -118,7 +118,9 @@ fn draft_column(
         let mut texts = texts.flatten();
         match get_scalar_type(&column.value_type) {
             ColumnType::Boolean if texts.any(|text| text == "t") => values.add_value("true"),
-            ColumnType::Text { .. } => _ = draft.text_columns.insert(whole_column.clone()),
+            ColumnType::Text { .. } | ColumnType::Json => {
+                _ = draft.text_columns.insert(whole_column.clone())
+            }
             _ => {}
         }
         values.exceeds_degrees |= texts.any(|text| exceeds_degrees(text.trim_matches(['{', '}'])));
@@ -136,8 +138,6 @@ fn draft_column(
         table.columns.iter().map(|it| it.name.as_str()),
     );
     for (field, mut values) in fields {
-        let is_reference_data =
-            is_reference && is_reference_data(sample, column, &field, &values, draft);
         let suggestion = match field == whole_column {
             true => classify_column(table, owner, subject, column, &mut values, draft),
             false => {
@@ -147,23 +147,10 @@ fn draft_column(
                 restrict_by_subject(subject, &keys, &values, suggestion)
             }
         };
-        let suggestion = match is_reference_data && suggestion.0 == Action::Tokenize {
-            true if suggestion.is_boolean() => BOOLEAN,
-            true => REFERENCE,
-            // A service can sort by it.
-            false if is_reference && suggestion == PERSONAL && is_catalog_name(&field, &values) => {
-                CATALOG_NAME
-            }
+        let suggestion = match is_reference && suggestion.0 == Action::Tokenize {
+            true => classify_reference_data(sample, column, &field, &values, suggestion, draft),
             false => suggestion,
         };
-        // A later setting can be a password.
-        if suggestion == REFERENCE
-            && is_setting(&field)
-            && field == whole_column
-            && values.has_text()
-        {
-            draft.value_types.insert(field.clone(), "word");
-        }
         draft.suggestions.insert(field.clone(), suggestion);
         draft.summaries.insert(field, values);
     }

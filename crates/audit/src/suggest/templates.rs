@@ -49,6 +49,16 @@ fn is_row_key(segment: &str, draft: &Draft) -> bool {
     !draft.key_values.list_columns(segment).is_empty() && !draft.identifiers.has_table(segment)
 }
 
+/// Splits the name of the parameter from a servlet's `cart;jsessionid=ID`.
+fn split_session_parameter(segment: &str) -> (&str, Option<&str>) {
+    let parts =
+        segment.split_once(';').and_then(|(start, rest)| Some((start, rest.split_once('=')?.0)));
+    match parts {
+        Some((start, name)) if name.eq_ignore_ascii_case("jsessionid") => (start, Some(name)),
+        _ => (segment, None),
+    }
+}
+
 /// Returns the singular of the last segment of `prefix`, as a parameter's name has it.
 fn get_noun(prefix: &str) -> String {
     prefix.rsplit('/').next().unwrap_or_default().trim_end_matches('s').replace(['-', '.'], "_")
@@ -75,11 +85,14 @@ pub fn infer_templates(
                 let is_key = draft.identifiers.is_record_key(&get_noun(prefix), number);
                 number_counts.entry(prefix.clone()).or_default()[usize::from(is_key)] += 1;
             }
-            let segment = path.get(index).filter(|it| !is_number(it) && !is_common_segment(it));
+            let segment = path.get(index).map(|segment| split_session_parameter(segment).0);
+            let segment = segment.filter(|it| !is_number(it) && !is_common_segment(it));
             unknown_siblings.entry(prefix.clone()).or_default().extend(segment);
         }
         for (path, prefix) in paths.iter().zip(&mut templates) {
             let Some(segment) = path.get(index) else { continue };
+            let (segment, session_parameter) = split_session_parameter(segment);
+            let segment = &segment;
             let parent = prefix.rsplit('/').next().unwrap_or_default();
             let is_collection = parent.ends_with('s') && !parent.ends_with("ss")
                 || matches!(parent, "user" | "u" | "profile");
@@ -115,11 +128,20 @@ pub fn infer_templates(
             let has_record_keys = number_counts
                 .get(prefix.as_str())
                 .is_some_and(|[other_count, key_count]| key_count > other_count);
-            prefix.push_str(&match (is_data, is_collection) {
-                (false, _) => format!("/{segment}"),
-                (true, true) if is_number(segment) && has_record_keys => format!("/{{{noun}_id}}"),
-                (true, _) => format!("/{{segment{}}}", index + 1),
-            });
+            prefix.push_str(
+                &match (is_data, is_collection || draft.identifiers.has_table(&noun)) {
+                    (false, _) => match session_parameter {
+                        Some(name) => format!("/{segment};{name}={{{name}}}"),
+                        None => format!("/{segment}"),
+                    },
+                    (true, true)
+                        if is_number(segment) && has_record_keys && session_parameter.is_none() =>
+                    {
+                        format!("/{{{noun}_id}}")
+                    }
+                    (true, _) => format!("/{{segment{}}}", index + 1),
+                },
+            );
         }
     }
     let choose =

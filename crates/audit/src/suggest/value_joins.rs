@@ -9,12 +9,15 @@ use heck::ToSnakeCase;
 use shadowtee_masking::{Action, has_only_state_words, split_name_words};
 
 use super::classify::{
-    BOOLEAN, CATALOG_NAME, CLEARED_BOOLEAN, NEUTRAL, PERSONAL, REFERENCE, Suggestion, UNKNOWN,
+    BOOLEAN, CATALOG_BOOLEAN, CATALOG_NAME, CLEARED_BOOLEAN, NEUTRAL, PERSONAL, REFERENCE,
+    Suggestion, UNKNOWN,
 };
 use super::draft::{Draft, Field, JOINED, PRESET_REASON};
 use super::identifiers::has_noun;
 use super::reference_data::is_catalog_name;
 
+/// Keys that wrap the records of a response.
+const ENVELOPE_KEYS: &[&str] = &["data", "edges", "items", "node", "nodes", "results"];
 const KEPT: Suggestion = Suggestion(Action::Keep, "has an enum's values");
 
 /// More than half of the sampled values of `field` are values of `source`, which the service reads.
@@ -41,6 +44,16 @@ fn has_related_name(field: &Field, source: &Field) -> bool {
         .zip(split_name_words(source.get_name()).last())
         .is_some_and(|(left, right)| left.eq_ignore_ascii_case(right));
     has_same_last_word || source.get_table().is_some_and(|table| has_noun(table, &name))
+}
+
+/// Returns the nearest key above `field` that is no envelope, or else the last literal segment of its route.
+fn get_object_name(field: &Field) -> &str {
+    let segments = field.section.trim_end_matches(['"', '\'']).split('/').skip(1);
+    let parents = field.keys[..field.keys.len() - 1].iter().skip(1).map(String::as_str);
+    let mut names = segments.chain(parents).collect::<Vec<_>>().into_iter();
+    let is_noun =
+        |name: &&str| !name.is_empty() && !name.contains('{') && !ENVELOPE_KEYS.contains(name);
+    names.rfind(is_noun).unwrap_or_default()
 }
 
 impl Draft {
@@ -118,21 +131,23 @@ impl Draft {
         }
     }
 
-    /// Keeps a boolean of a message if every boolean column with its name is kept.
+    /// Keeps a boolean that the service sends, if its object is named after a table that keeps such a column.
+    /// In any other object, `nut_free` can describe a customer.
     pub fn keep_column_booleans(&mut self) {
-        let mut are_kept = BTreeMap::<String, bool>::new();
+        let mut tables_by_column = BTreeMap::<String, Vec<String>>::new();
         for (field, suggestion) in &self.suggestions {
-            if field.get_table().is_some() && field.keys.len() == 1 && suggestion.is_boolean() {
-                *are_kept.entry(field.get_name().to_snake_case()).or_insert(true) &=
-                    suggestion.0 == Action::Keep;
+            if field.is_column() && [BOOLEAN, CATALOG_BOOLEAN].contains(suggestion) {
+                let tables = tables_by_column.entry(field.get_name().to_snake_case()).or_default();
+                tables.extend(field.get_table().map(String::from));
             }
         }
         for (field, suggestion) in &mut self.suggestions {
             if *suggestion == CLEARED_BOOLEAN
-                && field.get_table().is_none()
-                && are_kept.get(&field.get_name().to_snake_case()) == Some(&true)
+                && field.is_sent()
+                && let Some(tables) = tables_by_column.get(&field.get_name().to_snake_case())
+                && tables.iter().any(|table| has_noun(table, get_object_name(field)))
             {
-                *suggestion = BOOLEAN;
+                *suggestion = CATALOG_BOOLEAN;
             }
         }
     }

@@ -22,6 +22,10 @@ const MAX_UNREPEATED_VALUE_COUNT: usize = 32;
 const MIN_NAME_LENGTH: usize = 5;
 /// More labels than this that hardly repeat must be words, and not generated codes.
 const MAX_ARBITRARY_LABEL_COUNT: usize = 8;
+/// The limit of the type `label`.
+const MAX_LABEL_TYPE_BYTES: usize = 128;
+/// A number of four digits can be a PIN.
+const MIN_CODE_NUMBER: f64 = 1000.0;
 
 /// What the sampled values of a field have in common.
 #[derive(Default)]
@@ -42,6 +46,9 @@ pub struct ValueSummary {
     pub placeholder_count: usize,
     pub number_count: usize,
     pub boolean_count: usize,
+    uuid_count: usize,
+    /// How many of the values are times other than numbers.
+    time_count: usize,
     /// How many of the values are UUIDs or small integers, as generated keys are.
     pub generated_key_count: usize,
     /// How many of the values equal a redacted value of the same exchange.
@@ -91,7 +98,10 @@ impl ValueSummary {
         self.exceeds_degrees |= exceeds_degrees(value);
         self.value_count += 1;
         self.placeholder_count += usize::from(value == TEXT_PLACEHOLDER);
-        self.number_count += usize::from(value.parse::<f64>().is_ok());
+        let is_number = value.parse::<f64>().is_ok();
+        self.number_count += usize::from(is_number);
+        self.uuid_count += usize::from(is_uuid(value));
+        self.time_count += usize::from(!is_number && !is_uuid(value) && is_time(value));
         self.boolean_count += usize::from(matches!(value, "true" | "false"));
         self.generated_key_count += usize::from(is_serial(value) || is_uuid(value));
         self.has_enumeration |= ENUM_PLACEHOLDERS.contains(&value);
@@ -128,15 +138,14 @@ impl ValueSummary {
         self.value_count > 0 && self.generated_key_count == self.value_count
     }
 
-    /// Returns the narrowest key of `types` that the observed values fit. A description's placeholders show none.
+    /// Returns the narrowest key of `types` that admits the values, if there is one.
     pub fn find_value_type(&self) -> Option<&'static str> {
         match self.value_count {
-            0 => None,
-            _ if self.list_values().all(|value| value == "true" || value == "on") => Some("flag"),
-            _ if self.has_free_text || self.has_enumeration || self.placeholder_count > 0 => None,
-            count if count == self.boolean_count => None,
             count if count == self.number_count => Some("number"),
-            _ => Some("label"),
+            count if count == self.boolean_count => Some("word"),
+            count if count == self.number_count + self.uuid_count => Some("uuid"),
+            count if count == self.number_count + self.time_count => Some("time"),
+            _ => self.list_values().all(fits_label_type).then_some("label"),
         }
     }
 
@@ -148,6 +157,11 @@ impl ValueSummary {
         };
         self.value_count > self.placeholder_count
             && self.list_values().all(|value| count_tokens(value) < 1e6)
+    }
+
+    /// Whether there are values, and each is a number.
+    pub fn has_only_numbers(&self) -> bool {
+        self.value_count > 0 && self.number_count == self.value_count
     }
 
     /// Whether some value is a number.
@@ -200,6 +214,13 @@ impl ValueSummary {
     /// Whether there are values, and the type `word` admits each.
     pub fn has_only_words(&self) -> bool {
         self.distinct_values.len() <= MAX_ENUM_VALUE_COUNT && self.has_only(is_dictionary_label)
+    }
+
+    /// Whether each value is a number that is too small to be a PIN.
+    pub fn has_only_small_numbers(&self) -> bool {
+        let is_small =
+            |value: &str| value.parse::<f64>().is_ok_and(|it| it.abs() < MIN_CODE_NUMBER);
+        self.has_only(is_small) && !self.has_precise_number
     }
 
     /// Whether the type `word` admits more than half of the distinct values.
@@ -258,4 +279,11 @@ fn is_code(value: &str) -> bool {
     };
     value.split([',', '.', ':', '_', '-']).all(is_word)
         || (is_label(value) && value.starts_with(char::is_numeric) && value.contains(':'))
+}
+
+/// Whether the type `label` admits `value`. A list of permissions can be too long for it.
+fn fits_label_type(value: &str) -> bool {
+    (value.len() <= MAX_LABEL_TYPE_BYTES && value.bytes().all(|byte| byte.is_ascii_graphic()))
+        || is_time(value)
+        || is_dictionary_label(value)
 }

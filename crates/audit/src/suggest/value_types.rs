@@ -1,89 +1,133 @@
-//! Declares the types and constants that keep masked values valid.
+//! Declares a type for each field that is or can be kept, since later values can be unlike the sampled ones.
+//! Fields that hold the same values get one type, so that a value has one masked form.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
+use std::ops::RangeInclusive;
 
-use shadowtee_masking::{
-    Action, Sensitivity, classify_path, has_only_state_words, split_name_words,
+use shadowtee_masking::{Action, Sensitivity, classify_path};
+
+use super::classify::{
+    AMOUNT, CONSTRAINED, COUNTRY, FOREIGN_KEY, GRAPHQL_DOCUMENT, IDENTIFIER, SETTING,
 };
-
-use super::classify::{IDENTIFIER, PERSONAL, Suggestion};
 use super::draft::{Draft, Field};
+use super::value_joins::ValueJoin;
 use super::value_summary::ValueSummary;
 
-/// A shorter number is never taken for a card's.
-const MIN_CARD_LENGTH: usize = 13;
-/// A constant must occur this often in the sample, so that it is not the value of one exchange.
-const MIN_CONSTANT_COUNT: usize = 8;
-const CONSTANT: Suggestion =
-    Suggestion(Action::Redact, "part of personal data, and a token would be invalid");
+/// Bare digits of another length are never taken for a card number.
+const CARD_LENGTHS: RangeInclusive<usize> = 14..=16;
+/// The digits by which the phone numbers of one country are recognized.
+const CALLING_CODE_LENGTH: usize = 2;
 
-fn is_digits(value: &str) -> bool {
-    value.bytes().all(|byte| byte.is_ascii_digit())
+fn list_digit_strings(values: &ValueSummary) -> impl Iterator<Item = &str> {
+    values.list_values().filter(|value| value.bytes().all(|byte| byte.is_ascii_digit()))
 }
 
-fn is_country_code(field: &Field, values: &ValueSummary) -> bool {
-    let is_code = |value: &str| value.len() == 2 && value.bytes().all(|it| it.is_ascii_uppercase());
-    split_name_words(field.get_name()).any(|word| word.eq_ignore_ascii_case("country"))
-        && values.has_only(is_code)
+fn names_card(field: &Field) -> bool {
+    field.keys.iter().any(|key| key.to_lowercase().contains("card"))
+}
+
+/// Returns the length of `digits` and their start.
+fn get_number_format(digits: &str) -> (usize, Option<&str>) {
+    (digits.len(), digits.get(..CALLING_CODE_LENGTH))
 }
 
 impl Draft {
-    /// Declares `id` for identifiers as long as a card number, and `phone` for digits that another
-    /// field has after a `+`.
-    pub fn declare_number_types(&mut self) {
+    /// Returns the type that `field` needs if it is kept, judged by its own values.
+    fn find_value_type(&self, field: &Field, values: &ValueSummary) -> Option<&'static str> {
+        let suggestion = self.suggestions[field];
+        let has_card_length =
+            || list_digit_strings(values).any(|it| CARD_LENGTHS.contains(&it.len()));
+        match suggestion {
+            IDENTIFIER | FOREIGN_KEY if has_card_length() && !names_card(field) => Some("id"),
+            // A schema bounds these, and would refuse a token.
+            _ if field.is_column() && !self.text_columns.contains(field) => None,
+            _ if values.has_enumeration => None,
+            CONSTRAINED | GRAPHQL_DOCUMENT => None,
+            COUNTRY | SETTING => Some("word"),
+            _ if values.value_count == 0 && suggestion != AMOUNT => Some("label"),
+            _ => values.find_value_type(),
+        }
+    }
+
+    /// Fills `value_types`.
+    pub fn declare_types(&mut self, joins: &[ValueJoin]) {
+        let types = (self.summaries.iter()).filter_map(|(field, values)| {
+            Some((field.clone(), self.find_value_type(field, values)?))
+        });
+        self.value_types = types.collect();
+        for field in self.list_phone_fields() {
+            self.value_types.insert(field, "phone");
+        }
+        let foreign_keys = self.foreign_keys.iter().map(|fields| fields.to_vec());
+        let identifiers =
+            self.joins.list_identifier_groups().map(|it| Vec::from_iter(it.iter().cloned()));
+        let mut groups = Vec::from_iter(foreign_keys.chain(identifiers));
+        self.spread_type("label", &groups, |draft, field| {
+            matches!(draft.value_types.get(field), Some(&("number" | "uuid" | "time")))
+        });
+        let confirmed_joins = joins.iter().filter(|join| join.is_confirmed());
+        groups.extend(confirmed_joins.map(|join| vec![join.field.clone(), join.source.clone()]));
+        self.spread_type("id", &groups, |draft, field| {
+            draft.get_action(field) == Action::Keep && !names_card(field)
+        });
+        self.spread_type("phone", &groups, |draft, field| {
+            draft.get_action(field) == Action::Tokenize
+        });
+        // A token in one column of a foreign key would refer to no row.
+        for pair in &self.foreign_keys {
+            if pair.iter().any(|field| !self.value_types.contains_key(field)) {
+                self.value_types.retain(|field, name| !pair.contains(field) || *name == "id");
+            }
+        }
+    }
+
+    /// Gives the type `name` to each field that `accepts`, if `groups` connect it with a field of that type.
+    fn spread_type(
+        &mut self,
+        name: &'static str,
+        groups: &[Vec<Field>],
+        accepts: fn(&Self, &Field) -> bool,
+    ) {
+        loop {
+            let has_type = |field: &Field| self.value_types.get(field) == Some(&name);
+            let members = groups.iter().filter(|group| group.iter().any(has_type)).flatten();
+            let fields = Vec::from_iter(
+                members
+                    .filter(|it| {
+                        self.summaries.contains_key(it) && !has_type(it) && accepts(self, it)
+                    })
+                    .cloned(),
+            );
+            if fields.is_empty() {
+                return;
+            }
+            self.value_types.extend(fields.into_iter().map(|field| (field, name)));
+        }
+    }
+
+    /// Lists the tokenized fields with digits that another field has after a `+`, and the personal fields
+    /// with numbers of the same format: a sample has few of a table's numbers.
+    fn list_phone_fields(&self) -> Vec<Field> {
         let all_values = self.summaries.values().flat_map(ValueSummary::list_values);
         let phone_numbers =
             HashSet::<String>::from_iter(all_values.filter_map(|value| {
                 Some(value.strip_prefix('+')?.replace([' ', '-', '(', ')'], ""))
             }));
-        for (field, values) in &self.summaries {
-            let has_value = |test: &dyn Fn(&str) -> bool| {
-                values.list_values().any(|value| is_digits(value) && test(value))
-            };
-            let names_card = field.keys.iter().any(|key| key.to_lowercase().contains("card"));
-            let name = match self.suggestions[field] {
-                IDENTIFIER if !names_card && has_value(&|it| it.len() >= MIN_CARD_LENGTH) => "id",
-                Suggestion(Action::Tokenize, _) if has_value(&|it| phone_numbers.contains(it)) => {
-                    "phone"
-                }
-                _ => continue,
-            };
-            self.value_types.insert(field.clone(), name);
-        }
-    }
-
-    /// Replaces a label below a personal field with a constant, since services validate such labels:
-    /// a country's code with the most frequent one, and a word that never varies with that word.
-    pub fn replace_validated_labels(&mut self) {
-        let candidates = self.summaries.iter().filter(|(field, _)| {
-            self.suggestions[field] == PERSONAL
-                && classify_path(&[field.get_name()]) == Sensitivity::Unknown
-        });
-        let is_word = |value: &str| {
-            value.bytes().all(|byte| byte.is_ascii_lowercase()) && has_only_state_words(value)
+        let tokenized = || {
+            self.summaries.iter().filter(|(field, _)| self.suggestions[field].0 == Action::Tokenize)
         };
-        // The fields of each name and the frequency of their values. All countries have one name.
-        let mut groups = BTreeMap::<Option<&str>, (Vec<&Field>, BTreeMap<&str, usize>)>::new();
-        for (field, values) in candidates {
-            let name = (!is_country_code(field, values)).then(|| field.get_name());
-            let (fields, counts) = groups.entry(name).or_default();
-            fields.push(field);
-            for (value, count) in values.list_value_counts() {
-                *counts.entry(value).or_default() += count;
-            }
-        }
-        for (name, (fields, counts)) in groups {
-            let Some((&value, &count)) = counts.iter().max_by_key(|(_, count)| **count) else {
-                continue;
-            };
-            if count >= MIN_CONSTANT_COUNT
-                && (name.is_none() || (counts.len() == 1 && is_word(value)))
-            {
-                for field in fields {
-                    self.constants.insert(field.clone(), value.into());
-                    self.suggestions.insert(field.clone(), CONSTANT);
-                }
-            }
-        }
+        let is_phone_number = |digits: &str| phone_numbers.contains(digits);
+        let all_digits = tokenized().flat_map(|(_, values)| list_digit_strings(values));
+        let formats = HashSet::<_>::from_iter(
+            all_digits.filter(|it| is_phone_number(it)).map(get_number_format),
+        );
+        let fields = tokenized().filter(|(field, values)| {
+            let is_personal = || classify_path(&[field.get_name()]) == Sensitivity::Personal;
+            list_digit_strings(values).any(|digits| {
+                formats.contains(&get_number_format(digits))
+                    && (is_phone_number(digits) || is_personal())
+            })
+        });
+        fields.map(|(field, _)| field.clone()).collect()
     }
 }

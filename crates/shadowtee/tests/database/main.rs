@@ -21,6 +21,7 @@ mod follower;
 mod generations;
 mod migrations;
 mod overlays;
+mod planted_values;
 mod policy;
 mod poolers;
 mod production;

@@ -210,3 +210,79 @@ async fn a_draft_keeps_a_number_in_a_path_that_is_in_the_range_of_its_tables_key
         assert_contains(&policy, expected_template);
     }
 }
+
+/// Returns the draft for `schema` and one request to `path`.
+async fn draft_for_request(schema: &str, path: &str) -> String {
+    let production = Production::start(&find_system_programs()).await;
+    production.execute(schema).await;
+    let source_url = Some(production.format_url("reader"));
+    let config = DatabaseConfig { source_url, ..Default::default() };
+    let database = DatabaseSample::read(&config, 100).await.unwrap();
+    let request = serde_json::json!({"method": "GET", "url": format!("https://shop.test/{path}")});
+    let har_file = tempfile::NamedTempFile::new().unwrap();
+    let archive = serde_json::json!({"log": {"entries": [{"request": request}]}});
+    std::fs::write(&har_file, archive.to_string()).unwrap();
+    let samples = read_har(har_file.path(), Direction::Inbound).unwrap();
+    suggest_policy(&samples, Some(&database), &[]).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_draft_masks_a_foreign_key_as_the_long_key_that_it_references() {
+    let schema = "CREATE TABLE orders (id bigint PRIMARY KEY);
+        INSERT INTO orders VALUES (4000000000001111);
+        CREATE TABLE refunds (id serial PRIMARY KEY, purchase bigint REFERENCES orders);";
+    let policy = draft_for_request(schema, "health").await;
+    let masker = Masker::new(&Key::from_bytes([7; 32]), &Policy::parse(&policy).unwrap());
+    for (table, column) in [("orders", "id"), ("refunds", "purchase")] {
+        let mut output = String::new();
+        let mut masker = masker.create_column_masker("public", table, column, ColumnType::Integer);
+        masker.mask_value("4242424242424242", &mut output).unwrap();
+        assert_eq!(output, "4242424242424242", "{policy}");
+    }
+}
+
+#[tokio::test]
+async fn a_draft_keeps_a_key_after_the_singular_name_of_its_table() {
+    let schema = "CREATE TABLE product (id serial PRIMARY KEY); INSERT INTO product VALUES (7);";
+    let policy = Policy::parse(&draft_for_request(schema, "product/7").await).unwrap();
+    let expected = ("inbound.\"GET /product/{product_id}\"", vec!["path", "product_id"]);
+    assert!(policy.list_kept_fields().any(|field| field == expected), "{}", policy.text());
+}
+
+#[tokio::test]
+async fn a_draft_masks_a_setting_that_is_a_dictionary_word() {
+    let schema = "CREATE TABLE settings (name text PRIMARY KEY, value text);
+        INSERT INTO settings VALUES ('theme', 'dark'), ('mode', 'strict'), ('relay', 'sunshine');";
+    let policy = draft_for_request(schema, "health").await;
+    assert_contains(&policy, "[decision.value]\naction = \"tokenize\"");
+    assert_contains(&policy, "types.word = [\"value\"]");
+}
+
+#[tokio::test]
+async fn a_draft_tokenizes_a_slug_that_spells_a_name_of_its_row() {
+    for (row, expected) in [
+        ("'Margit Valdorsen', 'margit-valdorsen'", Action::Tokenize),
+        ("'Garden Tools', 'garden-tools'", Action::Keep),
+    ] {
+        let schema = format!(
+            "CREATE TABLE listings (name text, slug text); INSERT INTO listings VALUES ({row});"
+        );
+        let policy = draft_for_request(&schema, "health").await;
+        let masker = Masker::new(&Key::from_bytes([7; 32]), &Policy::parse(&policy).unwrap());
+        let masker = masker.create_column_masker("public", "listings", "slug", ColumnType::Integer);
+        assert_eq!(masker.action(), expected, "{policy}");
+    }
+}
+
+#[tokio::test]
+async fn a_draft_gives_no_type_that_refuses_a_sampled_value() {
+    let permissions = ["ReadCatalog"; 20].join(",");
+    let schema =
+        format!("CREATE TABLE role (permissions text); INSERT INTO role VALUES ('{permissions}');");
+    let policy = draft_for_request(&schema, "health").await;
+    let masker = Masker::new(&Key::from_bytes([7; 32]), &Policy::parse(&policy).unwrap());
+    let (column_type, mut output) = (ColumnType::Text { max_length: None }, String::new());
+    let mut masker = masker.create_column_masker("public", "role", "permissions", column_type);
+    masker.mask_value(&permissions, &mut output).unwrap();
+    assert_eq!(output, permissions, "{policy}");
+}

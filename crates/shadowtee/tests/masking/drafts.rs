@@ -473,7 +473,7 @@ fn a_draft_keeps_a_subject_that_is_a_users_key_and_the_provider_of_a_webhook() {
 }
 
 #[test]
-fn a_draft_has_at_most_30_decisions_and_keeps_only_words_in_the_other_labels() {
+fn a_draft_lists_every_kept_label_in_a_decision() {
     let names = "brand carrier category channel class color cuisine currency direction encoding environment \
         format frequency kind language layout level locale method mode operation packaging period phase plan \
         platform priority processor protocol provider role scope slot stage status step strategy theme";
@@ -493,22 +493,22 @@ fn a_draft_has_at_most_30_decisions_and_keeps_only_words_in_the_other_labels() {
     workspace.write_har([build_entry("https://shop.test/orders", &body)]);
     let policy = workspace.draft_policy("--har a.har");
     let headers = Vec::from_iter(policy.lines().filter(|line| line.starts_with("[decision.")));
-    assert_eq!((headers.len(), headers[0]), (30, "[decision.theme]"), "{policy}");
+    assert_eq!((headers.len(), headers[0]), (38, "[decision.theme]"), "{policy}");
     let count_stored = |value: &str| {
         workspace
             .mask_by_draft("POST /orders", &build_body(&|_| value.into()))
             .matches(value)
             .count()
     };
-    assert_eq!(["Fairweather", "pending"].map(count_stored), [30, 38], "{policy}");
+    assert_eq!(["Fairweather", "pending"].map(count_stored), [38, 38], "{policy}");
 
     workspace
         .write_file("policy.toml", policy.replace("action = \"keep\"", "action = \"tokenize\""));
-    assert_eq!(["Fairweather", "pending"].map(count_stored), [0, 8], "{policy}");
+    assert_eq!(["Fairweather", "pending"].map(count_stored), [0, 0], "{policy}");
 }
 
 #[test]
-fn a_draft_replaces_an_addresses_country_and_fixed_label_with_valid_constants() {
+fn a_draft_lists_an_addresses_country_and_replaces_its_fixed_label() {
     let build_body = |country: &str, scheme: &str| json!({"address": {"country": country, "scheme": scheme, "floor": "garden", "city": "Reading"}});
     let workspace = Workspace::create();
     workspace.write_har((0..12).map(|index| {
@@ -517,10 +517,14 @@ fn a_draft_replaces_an_addresses_country_and_fixed_label_with_valid_constants() 
             &build_body(if index < 2 { "FR" } else { "DE" }, "full"),
         )
     }));
-    workspace.draft_policy("--har a.har");
+    let policy = workspace.draft_policy("--har a.har");
+    assert!(policy.contains("[decision.address_country]"), "{policy}");
+    assert!(
+        !workspace.mask_by_draft("POST /orders", &build_body("Gullane", "")).contains("Gullane")
+    );
     let masked = workspace.mask_by_draft("POST /orders", &build_body("IS", "other"));
     let texts = ["DE", "full", "IS", "other", "garden", "Reading"];
-    assert_eq!(Vec::from_iter(texts.into_iter().filter(|it| masked.contains(it))), ["DE", "full"]);
+    assert_eq!(Vec::from_iter(texts.into_iter().filter(|it| masked.contains(it))), ["full", "IS"]);
 }
 
 #[test]
@@ -537,4 +541,33 @@ fn a_draft_declares_long_identifiers_and_phone_numbers_without_their_plus() {
     assert_eq!(masked["order_id"], body["order_id"]);
     assert_ne!(masked["fax"], body["fax"]);
     assert_eq!(masked["phone"], format!("+{}", masked["fax"].as_str().unwrap()));
+}
+
+#[test]
+fn a_draft_keeps_a_servlets_path_and_masks_its_session_id() {
+    let workspace = Workspace::create();
+    workspace.write_har([build_entry("https://shop.test/cart;jsessionid=9F2C7A1B", &json!({}))]);
+    let policy = workspace.draft_policy("--har a.har");
+    assert!(policy.contains("POST /cart;jsessionid={jsessionid}"), "{policy}");
+    assert_eq!(find_action(&policy, "path.jsessionid"), Some("tokenize"), "{policy}");
+}
+
+#[test]
+fn the_check_names_what_an_earlier_draft_keeps_without_a_reason_or_a_type() {
+    let workspace = Workspace::create();
+    let body = json!({"nut_free": true, "slot": "morning", "quantity": 2, "results": {"447700900731": 1, "150": 1}});
+    workspace.write_har([build_entry("https://shop.test/orders", &body)]);
+    let rules = "[inbound.'POST /orders']
+        keep = ['request.nut_free', 'request.slot', 'request.quantity']
+        types = { number = ['request.quantity'], id_map = ['request.results'] }";
+    let list_named_fields = |policy: &str| {
+        workspace.write_file("policy.toml", policy);
+        let output = workspace.run_command("policy check --policy policy.toml --har a.har", 0);
+        let lines = output.lines().filter(|line| line.contains("an earlier release's draft"));
+        Vec::from_iter(lines.map(|line| line.split('`').nth(1).unwrap().to_owned()))
+    };
+    let expected = ["request.nut_free", "request.results", "request.slot"];
+    assert_eq!(list_named_fields(&format!("# A draft by shadowtee\n{rules}")), expected);
+    assert_eq!(list_named_fields(rules), [""; 0]);
+    assert_eq!(list_named_fields(&workspace.draft_policy("--har a.har")), [""; 0]);
 }

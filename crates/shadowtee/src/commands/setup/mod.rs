@@ -109,11 +109,16 @@ async fn write_draft(
     print_status!("In {}:", config_path.display());
     notes.iter().for_each(|note| print_status!("  {note}"));
 
+    let mut is_usable = true;
     if config.replay.control.is_some() && !arguments.no_trial {
-        let notes = run_trial(arguments, (captures, ended_at), &mut draft).await;
+        let result = run_trial(arguments, (captures, ended_at), &mut draft).await;
         print_status!("In the trial:");
-        for note in notes.unwrap_or_else(|error| vec![format!("The draft is untried: {error:#}")]) {
-            print_status!("  {note}");
+        match result {
+            Ok(report) => {
+                report.notes.iter().for_each(|note| print_status!("  {note}"));
+                is_usable = report.is_usable;
+            }
+            Err(error) => print_status!("  The draft is untried: {error:#}"),
         }
     }
 
@@ -134,7 +139,17 @@ async fn write_draft(
     let findings = check_policy(&policy, &samples, database.as_ref()).await?;
     let errors = Vec::from_iter(findings.iter().filter(|finding| finding.kind.is_error()));
     errors.iter().for_each(|finding| print_status!("  Needs an edit: {}", finding.message));
-    print_status!("Next: review the decisions at the top of the draft, then use `shadowtee up`.");
+    if is_usable {
+        print_status!(
+            "Next: review the decisions at the top of the draft, then use `shadowtee up`."
+        );
+    } else {
+        print_status!(
+            "The draft is not ready: most tried requests do not get production's status, and a run would \
+             have few verdicts.\nNext: find out why the control refuses the first that fails. Start with the \
+             masked decisions at the top of the draft."
+        );
+    }
     Ok(if errors.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
@@ -143,7 +158,7 @@ async fn run_trial(
     arguments: &Arguments,
     sample: (Vec<RawCapture>, SystemTime),
     draft: &mut PolicyDraft,
-) -> anyhow::Result<Vec<String>> {
+) -> anyhow::Result<trial::TrialReport> {
     let (config, config_path) =
         (arguments.config.load()?, std::path::absolute(&arguments.config.config)?);
     let repair =

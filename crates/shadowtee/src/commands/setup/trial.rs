@@ -184,14 +184,38 @@ fn prepare_captures(
     Ok(captures.into_iter().map(prepare).collect())
 }
 
+/// The result of a trial.
+pub struct TrialReport {
+    /// The sentences that describe it.
+    pub notes: Vec<String>,
+    /// Whether at least half of the tried requests get production's status.
+    pub is_usable: bool,
+}
+
+/// Describes the earliest of the `failed` requests, whose failure often causes the others.
+fn describe_first_failure(
+    captures: &[(RawCapture, Timestamp)],
+    failed: &[&Verdict],
+) -> Option<String> {
+    let find_verdict = |id| failed.iter().find(|verdict| verdict.capture_id == id);
+    let verdict = captures.iter().find_map(|(capture, _)| find_verdict(capture.id))?;
+    let difference = verdict.differences.iter().find(|difference| difference.field == "status")?;
+    let [production, control] = [&difference.production, &difference.control]
+        .map(|it| it.as_deref().unwrap_or("no response"));
+    Some(format!(
+        "The first that fails is {}: production gave {production}, and the control {control}",
+        verdict.route
+    ))
+}
+
 /// Tries `draft` on `captures`, whose sample ended at `ended_at`, and repairs the decisions that the control
-/// needs. Returns the sentences that describe the result. After an error, `draft` is unchanged.
+/// needs. After an error, `draft` is unchanged.
 pub async fn repair_draft(
     (config, config_path): (&Config, &Path),
     (captures, ended_at): (Vec<RawCapture>, SystemTime),
     draft: &mut PolicyDraft,
     keeps_unknown: bool,
-) -> anyhow::Result<Vec<String>> {
+) -> anyhow::Result<TrialReport> {
     let transport = Transport::new(Role::Admin, config.cluster.credentials_directory.as_deref())?;
     let trial = Trial {
         node: (config, config_path, &transport),
@@ -238,11 +262,12 @@ pub async fn repair_draft(
             total_count - failed_count
         ),
     );
+    notes.extend(describe_first_failure(&trial.captures, &failed));
     notes.extend(BTreeSet::from_iter(failed.iter().map(|verdict| {
         format!(
             "{} gets another status, because of masking or because it cannot be repeated",
             verdict.route
         )
     })));
-    Ok(notes)
+    Ok(TrialReport { notes, is_usable: failed_count * 2 <= total_count })
 }
