@@ -8,12 +8,16 @@ use crate::{connection, pg};
 
 /// PostgreSQL counts from 2000.
 const EPOCH_UNIX_MICROSECONDS: i64 = 946_684_800_000_000;
+/// How far a running clock advances with each reading. A `timestamp(3)` column still shows that.
+const TICK_MICROSECONDS: i64 = 1000;
 
 static IS_TRANSACTION_TIME_SET: ProcessCell<bool> = ProcessCell::new(false);
 
 fn get_frozen_time() -> Option<pg::TimestampTz> {
-    let clock = connection::get_branch()?.clock.load(Relaxed);
-    (clock != REAL_CLOCK).then(|| clock - EPOCH_UNIX_MICROSECONDS)
+    let word = &connection::get_branch()?.clock;
+    let advance_clock = |clock| (clock < REAL_CLOCK).then(|| clock - TICK_MICROSECONDS);
+    let (Ok(clock) | Err(clock)) = word.fetch_update(Relaxed, Relaxed, advance_clock);
+    (clock != REAL_CLOCK).then(|| clock.abs() - EPOCH_UNIX_MICROSECONDS)
 }
 
 /// Sets the source of `now()` and `CURRENT_DATE`, once in each transaction.

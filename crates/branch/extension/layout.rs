@@ -90,7 +90,7 @@ pub struct BranchMemory {
     /// The state that the first `early_statement_count` statements read.
     pub early_state: AtomicU64,
     pub early_statement_count: AtomicU32,
-    /// Microseconds since 1970, or [`REAL_CLOCK`].
+    /// Microseconds since 1970, or [`REAL_CLOCK`]. It is negated while each reading advances it.
     pub clock: AtomicI64,
     pub statement_count: AtomicU32,
     /// A futex. The number of the first statement that waits, counted from 1. With 0, none waits.

@@ -176,6 +176,12 @@ impl Extension {
         self.get_branch_memory(index).clock.store(clock, SeqCst);
     }
 
+    /// Makes a frozen clock advance by 1 ms with each reading, until the next [`Self::set_clock`].
+    pub fn start_clock(&self, index: usize) {
+        let clock = &self.get_branch_memory(index).clock;
+        clock.store(-clock.load(SeqCst).abs(), SeqCst);
+    }
+
     /// [`Branch::has_open_write_transaction`], for while the branch is borrowed.
     pub fn has_open_write_transaction(&self, index: usize) -> bool {
         self.get_branch_memory(index).open_write_count.load(SeqCst) != 0

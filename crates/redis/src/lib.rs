@@ -5,6 +5,7 @@
 //!
 //! This crate never opens a connection to production.
 
+mod blocked_clients;
 mod command_table;
 mod conditional_writes;
 mod entry;
@@ -13,10 +14,12 @@ mod monitor;
 mod reader;
 mod server;
 mod stream;
+mod stream_ids;
 
 use shadowtee_overlay::OverlayError;
 use shadowtee_sandbox::SandboxError;
 
+pub use crate::blocked_clients::{BlockedClients, ClockTimes};
 pub use crate::entry::{Entry, Key, Stream, Value};
 pub use crate::file::{SnapshotFile, SnapshotWriter};
 pub use crate::reader::{ExpirySource, KeyReader, MAX_ENTRY_BYTES, RateLimiter, Unreadable};

@@ -6,6 +6,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use bytes::Bytes;
 use regex::Regex;
@@ -15,7 +16,7 @@ use tokio::net::UnixStream;
 use crate::command_table::CommandTable;
 use crate::conditional_writes::parse_conditional_write;
 use crate::stream::{BARRIER_MARKER, send_command, to_stream_error};
-use crate::{Command, Key, Result};
+use crate::{BlockedClients, Command, Key, Result};
 
 /// A longer quoted argument is not taken for the name of a key that was read.
 const MAX_KEY_LENGTH: usize = 1024;
@@ -33,6 +34,8 @@ pub(crate) struct Activity {
     /// By database and key. The server ignored some of them, such as a `SET` with `NX`.
     expiries: HashMap<(u8, Bytes), Vec<Expiry>>,
     pub conditional_writes: Vec<Command>,
+    /// It continues after a barrier.
+    blocked_clients: BlockedClients,
 }
 
 /// Returns the bytes of an argument that `MONITOR` has quoted.
@@ -104,6 +107,11 @@ impl Activity {
             self.accessed_keys.extend(names.map(build_key));
         }
         let now_ms = (seconds.parse::<f64>().ok()? * 1000.0) as u64;
+        self.blocked_clients.add_command(
+            address,
+            (&name, &arguments),
+            Duration::from_millis(now_ms),
+        );
         let (key, options) = arguments.split_first()?;
         let expiry = parse_expiry(&name, options, now_ms);
         if let Some(expiry) = expiry {
@@ -145,6 +153,10 @@ impl Monitor {
         }
     }
 
+    pub fn get_blocked_clients(&mut self) -> &mut BlockedClients {
+        &mut self.activity.blocked_clients
+    }
+
     /// Returns what precedes the marker with the number `barrier`. Cancel safe.
     pub async fn read_until(&mut self, barrier: &str) -> Result<Activity> {
         let marker = format!(r#"] "SET" "{BARRIER_MARKER}" "{barrier}""#);
@@ -152,7 +164,9 @@ impl Monitor {
             let line = self.lines.next_line().await.map_err(to_stream_error)?;
             let line = line.ok_or_else(|| to_stream_error("the connection was closed"))?;
             if line.ends_with(&marker) {
-                return Ok(std::mem::take(&mut self.activity));
+                let blocked_clients = std::mem::take(&mut self.activity.blocked_clients);
+                let next = Activity { blocked_clients, ..Activity::default() };
+                return Ok(std::mem::replace(&mut self.activity, next));
             }
             self.activity.add_line(&line, &self.table);
         }

@@ -1,5 +1,6 @@
 //! One server in a sandbox, and the worker's connections to it.
 
+use std::cell::RefCell;
 use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
@@ -18,6 +19,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 
 use crate::stream::{ADMIN_USER, MARKER_DATABASE_INDEX, add_own_write_marker};
+use crate::stream_ids::StreamIds;
 use crate::{CommandStream, Entry, ExpirySource, Key, KeyReader, RedisError, Result, Unreadable};
 
 const PROGRAM_NAMES: [&str; 2] = ["valkey-server", "redis-server"];
@@ -92,6 +94,7 @@ pub fn read_info_field<'a>(info: &'a str, field: &str) -> Option<&'a str> {
 pub struct ShadowRedis {
     _process: Process,
     connection: MultiplexedConnection,
+    stream_ids: RefCell<StreamIds>,
     /// Gives the socket a path that fits `sockaddr_un`, however long the directory's is.
     directory_handle: File,
     directory: OwnedDirectory,
@@ -193,7 +196,13 @@ impl ShadowRedis {
         let (connection, driver) =
             MultiplexedConnection::new_with_config(&login, socket, options).await?;
         tokio::spawn(driver);
-        Ok(Self { _process: process, connection, directory_handle, directory })
+        Ok(Self {
+            _process: process,
+            connection,
+            stream_ids: RefCell::default(),
+            directory_handle,
+            directory,
+        })
     }
 
     /// Starts reporting the writes from now on.
@@ -228,7 +237,13 @@ impl ShadowRedis {
                     pipeline.cmd("SELECT").arg(key.database_index);
                 }
                 pipeline.cmd("DEL").arg(&key.name[..]);
-                entry.inspect(|entry| entry.as_ref().add_commands(&key.name, &mut pipeline));
+                let Some(entry) = entry.as_ref().map(E::as_ref) else { continue };
+                entry.add_commands(&key.name, &mut pipeline);
+                let mut stream_ids = self.stream_ids.borrow_mut();
+                if let Some(id) = stream_ids.find_higher_id(&key, entry) {
+                    pipeline.cmd("XSETID").arg(&key.name[..]).arg(id);
+                }
+                stream_ids.add_entry(&key, entry);
             }
             self.run_pipeline::<()>(&pipeline).await?;
         }
@@ -251,6 +266,11 @@ impl ShadowRedis {
             };
             let names = Vec::from_iter(batch.iter().map(|key| key.name.clone()));
             entries.extend(reader.read_entries(&names).await?);
+        }
+        for (key, entry) in keys.iter().zip(&entries) {
+            if let Ok(Some(entry)) = entry {
+                self.stream_ids.borrow_mut().add_entry(key, entry);
+            }
         }
         Ok(entries)
     }
@@ -290,6 +310,23 @@ impl ShadowRedis {
         let (clients,): (String,) =
             self.run_pipeline(redis::pipe().cmd("CLIENT").arg("LIST")).await?;
         Ok(clients.split(' ').any(|field| field.starts_with("flags=") && field.contains('x')))
+    }
+
+    /// Ends the blocking commands of the clients at `addresses` as their timeouts would, and lets the server end
+    /// those whose deadlines the clock of `sandbox` has passed.
+    pub async fn unblock_clients(&self, sandbox: &Sandbox, addresses: &[String]) -> Result<()> {
+        self.wait_for_clock(sandbox).await?;
+        let (clients,): (String,) =
+            self.run_pipeline(redis::pipe().cmd("CLIENT").arg("LIST")).await?;
+        for line in clients.lines() {
+            let find_field = |name| line.split(' ').find_map(|field| field.strip_prefix(name));
+            if let Some((id, address)) = find_field("id=").zip(find_field("addr="))
+                && addresses.iter().any(|it| it == address)
+            {
+                self.run_pipeline::<()>(redis::pipe().cmd("CLIENT").arg(&["UNBLOCK", id])).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Makes every write wait, the worker's too, or lets them continue.

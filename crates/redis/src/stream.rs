@@ -16,7 +16,7 @@ use tokio::net::UnixStream;
 use crate::command_table::CommandTable;
 use crate::conditional_writes::add_conditional_writes;
 use crate::monitor::Monitor;
-use crate::{Key, RedisError, Result, read_info_field};
+use crate::{BlockedClients, Key, RedisError, Result, read_info_field};
 
 pub(crate) const ADMIN_USER: &str = "shadowtee_admin";
 /// The database of the markers, above any that a store can have.
@@ -207,6 +207,11 @@ impl CommandStream {
         add_conditional_writes(activity.conditional_writes, &mut commands);
         commands.splice(..0, self.retained_commands.drain(..));
         Ok(CommandBatch { commands, accessed_keys: activity.accessed_keys })
+    }
+
+    /// Returns the clients that were in a blocking command at the last `read_commands`.
+    pub fn get_blocked_clients(&mut self) -> &mut BlockedClients {
+        self.monitor.get_blocked_clients()
     }
 
     /// Discards the expiries that have not been returned yet. Call it once the server's clock has gone back,

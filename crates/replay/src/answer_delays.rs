@@ -6,9 +6,9 @@ use shadowtee_capture::{Capture, Failure, Outcome};
 use shadowtee_diff::MIN_REPLAYED_LATENCY;
 use shadowtee_interceptor::server::TIMEOUT_MARGIN;
 
-/// The interceptor's runtime and the virtual timers each round a deadline up to a millisecond. A delay is
+/// The interceptor's runtime rounds a wait up by at most 2 ms, and the virtual timers by 1 ms. A delay is
 /// shorter by this much, so that it never exceeds production's.
-pub(crate) const ROUNDING_MARGIN: Duration = Duration::from_millis(2);
+pub(crate) const ROUNDING_MARGIN: Duration = Duration::from_millis(3);
 /// Covers the delay between the head of a partial response and its stall.
 const STALL_MARGIN: Duration = Duration::from_millis(50);
 

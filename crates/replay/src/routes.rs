@@ -113,6 +113,10 @@ pub(crate) struct RouteHistory {
     pub wide_searches: Backoff,
     /// Repeating a request before its search, to find random values.
     pub noise_checks: Backoff,
+    /// Repeating a request with a server error on a clock that does not go back.
+    pub clock_reset_checks: Backoff,
+    /// Repeating a mismatch on a running clock.
+    pub frozen_clock_checks: Backoff,
     /// Repeating a session because a spare pair was nearer to production at another time.
     pub memory_checks: Backoff,
     /// Repeating a session because the execution that replaced the first one differs from production.

@@ -15,7 +15,7 @@ use tokio::process::Child;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::clock::VirtualClock;
+use crate::clock::{RecurringTimer, TimerSnapshot, VirtualClock};
 use crate::error::{Result, SandboxError, SetupContext};
 use crate::helpers::Helper;
 use crate::idle::{IdleWatch, ProcessTable, ProcessTree};
@@ -152,7 +152,7 @@ impl Sandbox {
     }
 
     /// Stops the monotonic clocks at the next whole millisecond, and the wall clock with them. No later
-    /// timer fires. Like the next three methods, it has no effect without
+    /// timer fires. Like the next five methods, it has no effect without
     /// [`SandboxSpec::has_virtual_timers`].
     pub fn freeze_time(&self) {
         if let Some(clock) = self.get_timer_clock() {
@@ -167,10 +167,23 @@ impl Sandbox {
         }
     }
 
-    /// Returns the virtual time until the earliest timer. It is exact, and not zero, while the sandbox
-    /// is frozen and idle. It makes no system call.
+    /// Returns the virtual time until the earliest timer that is not deferred. It is exact, and not zero, while
+    /// the sandbox is frozen and idle. It makes no system call.
     pub fn get_next_deadline(&self) -> Option<Duration> {
         self.get_timer_clock()?.get_next_deadline()
+    }
+
+    /// Returns the pending timers, the deferred ones included. It is exact while the sandbox is frozen and idle.
+    pub fn read_timers(&self) -> TimerSnapshot {
+        self.get_timer_clock().map(VirtualClock::read_timers).unwrap_or_default()
+    }
+
+    /// Keeps the timers that `is_deferred` selects from firing, until the next call of this method, of
+    /// [`Self::freeze_time`] or of [`Self::resume_time`]. A wait can still end with an event.
+    pub fn defer_timers(&self, is_deferred: impl Fn(&RecurringTimer) -> bool) {
+        if let Some(clock) = self.get_timer_clock() {
+            clock.defer_timers(is_deferred);
+        }
     }
 
     /// Moves all clocks forward by `step`, and fires the timers that are then due, all at once. The

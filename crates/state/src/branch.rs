@@ -100,6 +100,13 @@ impl Branch {
         }
     }
 
+    /// Makes the clock of [`Self::set_time`] advance with each reading, until that is called again.
+    pub fn start_clock(&self) {
+        if let BranchKind::Shared(branch) = &self.kind {
+            branch.start_clock();
+        }
+    }
+
     /// Returns what the executor has done. Fails if the server or its disk has failed.
     pub async fn take_commits(&self) -> Result<BranchCommits> {
         let mut commits = match &self.kind {

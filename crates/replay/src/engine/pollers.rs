@@ -20,6 +20,14 @@ const CHECK_EXPONENT: u32 = 4;
 pub(super) struct Pollers {
     tables: HashSet<TableId>,
     statements: HashSet<u64>,
+    /// Those of `statements` that have been missing from a whole window, although the clock was not behind.
+    irregular_statements: HashSet<u64>,
+}
+
+/// Whether `statement` has more executions than it has in `before`.
+fn has_run_since(statement: &StatementCost, before: &[StatementCost]) -> bool {
+    let key = (statement.hash, statement.execution_count);
+    !before.iter().any(|it| (it.hash, it.execution_count) == key)
 }
 
 impl Pollers {
@@ -39,12 +47,24 @@ impl Pollers {
         before: &[StatementCost],
         after: &[StatementCost],
     ) -> Vec<u64> {
-        let is_new = |statement: &&StatementCost| {
-            let key = (statement.hash, statement.execution_count);
-            !self.statements.contains(&key.0)
-                && !before.iter().any(|it| (it.hash, it.execution_count) == key)
-        };
+        let is_new =
+            |it: &&StatementCost| !self.statements.contains(&it.hash) && has_run_since(it, before);
         after.iter().filter(is_new).map(|statement| statement.hash).collect()
+    }
+
+    /// Lists the hashes of their regular statements that have no more executions in `after` than in `before`.
+    pub fn list_missed_statements(
+        &self,
+        before: &[StatementCost],
+        after: &[StatementCost],
+    ) -> Vec<u64> {
+        let has_run = |hash| after.iter().any(|it| it.hash == hash && has_run_since(it, before));
+        let regular = self.statements.difference(&self.irregular_statements);
+        regular.copied().filter(|&hash| !has_run(hash)).collect()
+    }
+
+    pub fn mark_irregular(&mut self, statements: &[u64]) {
+        self.irregular_statements.extend(statements);
     }
 }
 

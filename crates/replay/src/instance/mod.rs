@@ -37,7 +37,7 @@ use crate::http_client::{Connection, ConnectionPool, WireRequest};
 use crate::rpc::decode_response;
 
 /// A sandbox that is busy for longer has a thread that never sleeps.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const CLOCK_STEP_MARGIN: Duration = Duration::from_secs(1);
 const STORE_TIMEOUT: Duration = Duration::from_mins(2);

@@ -19,7 +19,7 @@ pub(crate) unsafe trait SharedPage {}
 
 // SAFETY: all its fields are atomic integers.
 unsafe impl SharedPage for ClockPage {}
-// SAFETY: as above.
+// SAFETY: as above, and so are those of its slots.
 unsafe impl SharedPage for DeadlinePage {}
 
 pub(crate) struct PageMapping<P: SharedPage>(*mut P);

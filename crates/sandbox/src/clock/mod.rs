@@ -19,6 +19,7 @@ use rustix::fs::SealFlags;
 
 pub(crate) use self::mapping::PageMapping;
 pub(crate) use self::timers::*;
+pub use self::timers::{RecurringTimer, TimerSnapshot};
 use crate::error::{Result, SandboxError, SetupContext};
 use crate::weak_list::WeakList;
 
@@ -158,6 +159,8 @@ impl VirtualClock {
                 page.frozen_ns.store(round_up_to_millisecond(now.monotonic_ns), SeqCst);
             }
         });
+        self.timers.list_items().iter().for_each(|timers| timers.count_freeze());
+        self.defer_timers(|_| false);
         self.fire_due_timers();
     }
 
@@ -169,6 +172,7 @@ impl VirtualClock {
                 page.frozen_ns.store(0, SeqCst);
             }
         });
+        self.defer_timers(|_| false);
         self.timers.list_items().iter().for_each(|timers| timers.wake_tracer());
     }
 
@@ -184,8 +188,19 @@ impl VirtualClock {
     pub(crate) fn get_next_deadline(&self) -> Option<Duration> {
         let trees = self.timers.list_items();
         let deadline_ns = trees.iter().map(|timers| timers.get_deadline_ns()).min()?;
-        let remaining_ns = deadline_ns.saturating_sub(self.reader.read_time().monotonic_ns).max(0);
-        (deadline_ns != NO_DEADLINE).then(|| Duration::from_nanos(remaining_ns.unsigned_abs()))
+        let remaining_ns = deadline_ns.saturating_sub(self.reader.read_time().monotonic_ns);
+        (deadline_ns != NO_DEADLINE).then(|| to_duration(remaining_ns))
+    }
+
+    pub(crate) fn read_timers(&self) -> TimerSnapshot {
+        let now = to_duration(self.reader.read_time().monotonic_ns);
+        let mut snapshot = TimerSnapshot { now, ..TimerSnapshot::default() };
+        self.timers.list_items().iter().for_each(|timers| timers.add_to_snapshot(&mut snapshot));
+        snapshot
+    }
+
+    pub(crate) fn defer_timers(&self, is_deferred: impl Fn(&RecurringTimer) -> bool) {
+        self.timers.list_items().iter().for_each(|timers| timers.defer_timers(&is_deferred));
     }
 
     /// Wakes each tracer that has a due timer. Returns whether there was one.

@@ -140,7 +140,7 @@ async fn gunicorn_keeps_its_workers_and_each_late_call_follows_its_request() {
             sleep(Duration::from_secs(3)).await;
         }
         let elapsed = step_until(&sandbox, WINDOW, || is_readable(&stream)).await;
-        assert_eq!(elapsed, Duration::from_millis(100));
+        assert_eq!(elapsed, Duration::from_millis(101));
         step_until(&sandbox, WINDOW, || false).await;
         let paths = std::mem::take(&mut *called_paths.lock().unwrap());
         assert_eq!(paths, [format!("/{request_index}")]);

@@ -39,12 +39,12 @@ fn build_timed_waits_spec(program: &Path, timeout_ms: u32, tolerance_ms: u32) ->
 }
 
 #[tokio::test]
-async fn every_timed_wait_ends_exactly_at_its_virtual_deadline() {
+async fn every_timed_wait_ends_on_the_first_millisecond_after_its_virtual_deadline() {
     let workspace = Workspace::create(User::Root);
     for (compiler, option) in [("gcc", "-pie"), ("musl-gcc", "-static")] {
         let program = compile_timed_waits(&workspace, compiler, option);
         // A real timer would not fire in the first run, and would fire during a pause of the second.
-        for (timeout_ms, real_pause_ms) in [(100_000, 0), (1, 10)] {
+        for (timeout_ms, real_pause_ms) in [(100_000, 0), (3, 10)] {
             let sandbox = create_frozen_sandbox().await;
             let spec = build_timed_waits_spec(&program, timeout_ms, 0);
             let mut process = sandbox.spawn_process(spec).await.unwrap();
@@ -93,7 +93,7 @@ os.write(2, b"x")
     sleep(SHORT_TIMEOUT).await;
     assert_eq!(sandbox.read_clock(), frozen_time);
     sandbox.set_clock(frozen_time - DAY, None);
-    assert_eq!(sandbox.get_next_deadline(), Some(Duration::from_millis(10)));
+    assert_eq!(sandbox.get_next_deadline(), Some(Duration::from_millis(11)));
     let toggle_time = async {
         while !is_readable(&stderr) {
             sandbox.freeze_time();
@@ -106,12 +106,48 @@ os.write(2, b"x")
 }
 
 #[tokio::test]
+async fn a_loop_that_polls_until_the_clock_has_passed_its_deadline_ends() {
+    let source = r#"
+import multiprocessing, os
+reader, _writer = multiprocessing.Pipe()
+os.write(1, b"x")
+reader.poll(1)
+reader.poll()
+os.write(2, b"x")
+"#;
+    let sandbox = create_frozen_sandbox().await;
+    let mut process = start_python(&sandbox, source).await;
+    let stderr = process.take_stderr().unwrap();
+    let elapsed = step_until(&sandbox, DAY, || is_readable(&stderr)).await;
+    assert_eq!(elapsed, Duration::from_millis(1002));
+}
+
+#[tokio::test]
+async fn a_deferred_timer_fires_only_once_it_is_released() {
+    let source = "import os, time\nos.write(1, b'x')\nwhile True: time.sleep(1); os.write(2, b'x')";
+    let sandbox = create_frozen_sandbox().await;
+    let mut process = start_python(&sandbox, source).await;
+    let mut stderr = process.take_stderr().unwrap();
+    step_until(&sandbox, DAY, || is_readable(&stderr)).await;
+    stderr.read_u8().await.unwrap();
+    let timers = sandbox.read_timers();
+    let [timer] = timers.recurring_timers[..] else { panic!("{timers:?}") };
+    assert_eq!((timer.period, timer.started_at), (Some(Duration::from_secs(1)), timers.now));
+    sandbox.defer_timers(|_| true);
+    step_until(&sandbox, DAY, || false).await;
+    assert!(!is_readable(&stderr));
+    sandbox.defer_timers(|_| false);
+    assert!(sandbox.wait_until_idle(TIMEOUT).await && is_readable(&stderr));
+    assert_eq!(sandbox.read_timers().recurring_timers[0].woken_at, timer.woken_at);
+}
+
+#[tokio::test]
 async fn the_timers_of_a_killed_process_do_not_keep_the_sandbox_busy() {
     let sandbox = create_frozen_sandbox().await;
     let spec = ProcessSpec { follows_virtual_timers: true, ..build_shell_spec("sleep 60") };
     let mut process = sandbox.spawn_process(spec).await.unwrap();
     assert!(sandbox.wait_until_idle(TIMEOUT).await);
-    assert_eq!(sandbox.get_next_deadline(), Some(Duration::from_secs(60)));
+    assert_eq!(sandbox.get_next_deadline(), Some(Duration::from_millis(60_001)));
     process.kill().await.unwrap();
     step_until(&sandbox, DAY, || false).await;
     assert_eq!(sandbox.get_next_deadline(), None);
@@ -147,7 +183,7 @@ time.sleep(1)
         for _ in 0..300 {
             assert!(sandbox.wait_until_idle(TIMEOUT).await);
         }
-        sandbox.advance_time(Duration::from_secs(1)).await;
+        sandbox.advance_time(Duration::from_millis(1001)).await;
         assert!(!sandbox.wait_until_idle(SHORT_TIMEOUT).await, "{action}");
     }
 }

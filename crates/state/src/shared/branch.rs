@@ -94,6 +94,10 @@ impl SharedBranch {
         }
     }
 
+    pub fn start_clock(&self) {
+        self.slot.list_indexes().for_each(|index| self.slot.server.extension.start_clock(index));
+    }
+
     pub async fn take_commits(&self) -> Result<BranchCommits> {
         let (mut databases, state) = (self.lock_databases().await?, self.state.get());
         let mut commits =

@@ -77,7 +77,6 @@ impl<'a> RaceCheck<'a> {
         });
         let window = WindowPlan {
             exact_time: older.window.exact_time.max(newer.window.exact_time),
-            jump_count: older.window.jump_count.max(newer.window.jump_count),
             ..newer.window
         };
         Self {

@@ -17,6 +17,7 @@ mod timer_files;
 mod timer_queue;
 mod tracee;
 mod vdso;
+mod wait_history;
 mod waits;
 
 use std::os::fd::{AsRawFd, OwnedFd};

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use libc::user_regs_struct as Registers;
 use seccompiler::{BackendError, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompRule};
 
-use super::timed_calls::{Origin, TimedCall, list_timed_calls};
+use super::timed_calls::{Origin, POLL_CALL, TimedCall, list_timed_calls};
 use super::tracee::get_argument;
 
 /// `CLOCK_TAI` reads the same as the others, as on a host whose TAI offset is not set.
@@ -38,6 +38,8 @@ pub(super) enum Action {
     TranslateTimer(TimerKind),
     // With virtual timers, these replace the two above.
     Wait(TimedCall),
+    /// `poll` with a timeout of zero.
+    CountPoll,
     RestartWait,
     SetAlarm,
     SetTimer(TimerKind),
@@ -111,6 +113,7 @@ impl Rules {
         }
         if has_virtual_timers {
             let is_real_time = [Condition::equals(0, libc::ITIMER_REAL)];
+            add_rule(libc::SYS_poll, &[Condition::equals(POLL_CALL.timeout_index, 0)], CountPoll);
             add_rule(libc::SYS_restart_syscall, &[], RestartWait);
             add_rule(libc::SYS_alarm, &[], SetAlarm);
             for (set_syscall, get_syscall, conditions, kind) in [

@@ -17,7 +17,8 @@ use super::syscalls::{BlockedSignal, resume_tracee};
 use super::timer_queue::{TimerId, TimerQueue};
 use super::tracee::{skip_syscall, write_words};
 use super::vdso::VdsoPatch;
-use super::waits::Wait;
+use super::wait_history::WaitHistory;
+use super::waits::{Wait, get_call_site};
 use crate::clock::{ClockReader, REAL_CLOCK_FIX, TRACER_SIGNAL};
 
 /// The code segment of a 64-bit process. seccomp kills any other at its first system call.
@@ -43,6 +44,7 @@ pub(super) struct StopHandler {
     rules: Rules,
     timers: TimerQueue,
     states: HashMap<Pid, ThreadState>,
+    histories: HashMap<Pid, WaitHistory>,
 }
 
 impl StopHandler {
@@ -52,7 +54,7 @@ impl StopHandler {
         rules: Rules,
         timers: TimerQueue,
     ) -> Self {
-        Self { clock, patch, rules, timers, states: HashMap::new() }
+        Self { clock, patch, rules, timers, states: HashMap::new(), histories: HashMap::new() }
     }
 
     /// Runs until `root_pid` has ended, and returns its status as a shell does.
@@ -78,6 +80,7 @@ impl StopHandler {
                 self.timers.count_thread_event();
                 stops.remove(&tid);
                 self.take_state(tid);
+                self.histories.remove(&tid);
                 self.timers.remove_timers_of(tid);
             }
         }
@@ -160,14 +163,19 @@ impl StopHandler {
             (Some(ThreadState::Interrupted(wait)), Some(Action::RestartWait))
                 if wait.is_same_call(&registers) =>
             {
-                wait.enter_call(tid, &mut self.timers)?;
-                Some(ThreadState::Waiting(wait))
+                Some(self.enter_wait(tid, wait)?)
             }
             (_, Some(action)) => self.apply_action(action, tid, registers)?,
             (state, None) => state,
         };
         self.states.extend(state.map(|state| (tid, state)));
         Ok(())
+    }
+
+    fn enter_wait(&mut self, tid: Pid, wait: Box<Wait>) -> io::Result<ThreadState> {
+        let now = self.timers.get_moment(self.clock.read_time().monotonic_ns);
+        wait.enter_call(tid, &mut self.timers, (self.histories.entry(tid).or_default(), now))?;
+        Ok(ThreadState::Waiting(wait))
     }
 
     fn apply_action(
@@ -184,6 +192,14 @@ impl StopHandler {
             Action::SetTimer(kind) => timer_call.set_timer(kind)?,
             Action::GetTimer(kind) => timer_call.get_timer(kind)?,
             Action::RestartWait => {}
+            Action::CountPoll => {
+                let moment = self.timers.get_moment(now.monotonic_ns);
+                let history = self.histories.entry(tid).or_default();
+                if history.record_poll(get_call_site(&registers), moment) {
+                    let wait = Wait::for_spinning_poll(registers, now.monotonic_ns);
+                    return self.enter_wait(tid, Box::new(wait)).map(Some);
+                }
+            }
             Action::TranslateDeadline(index) => {
                 return Ok(translate_wait(index, tid, registers, now)?.map(ThreadState::Translated));
             }
@@ -193,8 +209,7 @@ impl StopHandler {
             }
             Action::Wait(call) => {
                 if let Some(wait) = Wait::read(call, tid, registers, now)? {
-                    wait.enter_call(tid, &mut self.timers)?;
-                    return Ok(Some(ThreadState::Waiting(Box::new(wait))));
+                    return self.enter_wait(tid, Box::new(wait)).map(Some);
                 }
             }
         }
@@ -205,7 +220,8 @@ impl StopHandler {
         match self.take_state(tid) {
             Some(ThreadState::Translated(argument)) => argument.restore(tid),
             Some(ThreadState::Waiting(wait)) => {
-                if wait.exit_call(tid, self.clock.read_time().monotonic_ns)? {
+                let now = self.timers.get_moment(self.clock.read_time().monotonic_ns);
+                if wait.exit_call(tid, (self.histories.entry(tid).or_default(), now))? {
                     self.states.insert(tid, ThreadState::Interrupted(wait));
                 }
                 Ok(())

@@ -17,6 +17,14 @@ pub(super) struct TimedCall {
     pub(super) kind: CallKind,
 }
 
+pub(super) const POLL_CALL: TimedCall = TimedCall {
+    timeout_index: 2,
+    format: None,
+    origin: Origin::Now,
+    timeout_errno: 0,
+    kind: CallKind::Restartable,
+};
+
 /// What a timeout counts from.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Origin {
@@ -64,7 +72,7 @@ pub(super) fn list_timed_calls() -> Vec<(i64, Vec<Condition>, TimedCall)> {
         (libc::SYS_epoll_wait, 3, None, 0, Plain),
         (libc::SYS_epoll_pwait, 3, None, 0, Plain),
         (libc::SYS_epoll_pwait2, 3, Some(Timespec), 0, Plain),
-        (libc::SYS_poll, 2, None, 0, Restartable),
+        (libc::SYS_poll, POLL_CALL.timeout_index, None, 0, POLL_CALL.kind),
         (libc::SYS_ppoll, 2, Some(Timespec), 0, Ppoll),
         (libc::SYS_select, 4, Some(Timeval), 0, Select),
         (libc::SYS_pselect6, 4, Some(Timespec), 0, Select),

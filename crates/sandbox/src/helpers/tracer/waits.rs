@@ -11,9 +11,10 @@ use nix::errno::Errno;
 use nix::sys::ptrace;
 use nix::unistd::Pid;
 
-use super::timed_calls::{CallKind, Origin, TimedCall};
+use super::timed_calls::{CallKind, Origin, POLL_CALL, TimedCall};
 use super::timer_queue::{Timer, TimerId, TimerQueue};
 use super::tracee::{get_argument, get_argument_mut, write_optional_output};
+use super::wait_history::{CallSite, Moment, WaitHistory};
 use crate::clock::{ClockReading, NANOSECONDS_PER_MILLISECOND, NO_DEADLINE};
 
 /// Makes the kernel fail the call with `EINTR` if a handler runs, and otherwise call `restart_syscall`.
@@ -26,7 +27,12 @@ pub(super) struct Wait {
     call: TimedCall,
     /// As the program set them for the call.
     registers: Registers,
+    duration_ns: i64,
     timer: Timer,
+}
+
+pub(super) fn get_call_site(registers: &Registers) -> CallSite {
+    (registers.rip, registers.rsp)
 }
 
 impl Wait {
@@ -54,8 +60,23 @@ impl Wait {
             Origin::MonotonicClock => time_ns - now.monotonic_ns,
             Origin::WallClock => time_ns - now.wall_ns,
         };
-        let timer = Timer::start(now.monotonic_ns, duration_ns, 0);
-        Ok(Some(Self { call, registers, timer }))
+        let timer = Timer::start_wait(now.monotonic_ns, duration_ns);
+        Ok(Some(Self { call, registers, duration_ns, timer }))
+    }
+
+    /// Makes a `poll` with a timeout of zero wait for a millisecond.
+    pub(super) fn for_spinning_poll(registers: Registers, now_ns: i64) -> Self {
+        let duration_ns = NANOSECONDS_PER_MILLISECOND;
+        Self {
+            call: POLL_CALL,
+            registers,
+            duration_ns,
+            timer: Timer::start(now_ns, duration_ns, 0),
+        }
+    }
+
+    fn get_site(&self) -> CallSite {
+        get_call_site(&self.registers)
     }
 
     /// Whether a `restart_syscall` with `registers` continues this call.
@@ -66,7 +87,12 @@ impl Wait {
     }
 
     /// Starts the timer and removes the timeout, at the call's entry.
-    pub(super) fn enter_call(&self, tid: Pid, timers: &mut TimerQueue) -> io::Result<()> {
+    pub(super) fn enter_call(
+        &self,
+        tid: Pid,
+        timers: &mut TimerQueue,
+        (history, now): (&mut WaitHistory, Moment),
+    ) -> io::Result<()> {
         let mut registers = self.registers;
         if self.call.kind == CallKind::Sleep {
             registers.orig_rax = libc::SYS_pause as u64;
@@ -74,18 +100,28 @@ impl Wait {
         let no_timeout = if self.call.format.is_some() { 0 } else { u64::MAX };
         *get_argument_mut(&mut registers, self.call.timeout_index) = no_timeout;
         ptrace::setregs(tid, registers)?;
-        timers.set_timer(TimerId::for_wait(tid), self.timer);
+        let recurrence = history.record_entry(self.get_site(), self.duration_ns, now);
+        timers.set_timer(TimerId::for_wait(tid), Timer { recurrence, ..self.timer });
         Ok(())
     }
 
     /// Restores the arguments and sets the result, at the call's exit. Returns whether
     /// `restart_syscall` may follow.
-    pub(super) fn exit_call(&self, tid: Pid, now_ns: i64) -> io::Result<bool> {
+    pub(super) fn exit_call(
+        &self,
+        tid: Pid,
+        (history, now): (&mut WaitHistory, Moment),
+    ) -> io::Result<bool> {
         use CallKind::*;
         let TimedCall { kind, origin, timeout_index, timeout_errno, .. } = self.call;
         let kernel_result = ptrace::getregs(tid)?.rax.cast_signed();
         let is_interrupted = kernel_result == -EINTR || RESTART_ERRORS.contains(&-kernel_result);
+        let now_ns = now.monotonic_ns;
         let is_due = self.timer.due_ns <= now_ns;
+        match is_interrupted && is_due {
+            true => history.record_expiry(self.get_site(), self.duration_ns, now),
+            false => history.record_event(self.get_site(), now),
+        }
         let is_written = match kind {
             Ppoll | Select => self.write_remaining_time(tid, timeout_index, now_ns)?,
             Sleep if origin == Origin::Now && !is_due => {

@@ -34,9 +34,12 @@ enum { EPOLL_PWAIT2_NUMBER = 441, FUTEX_WAITV_NUMBER = 449 };
     }
 
 // `call` must return `expected`, a negative errno for a failure, `timeout_count` timeouts after the last check.
-#define CHECK_WAIT(call, expected, timeout_count) check_wait(#call, (call), expected, timeout_count)
+// On the virtual clock, it takes `rounding_count` milliseconds more: one for each wait that has reached its timeout.
+#define CHECK_ROUNDED(call, expected, timeout_count, rounding_count) \
+    check_wait(#call, (call), expected, timeout_count, rounding_count)
+#define CHECK_WAIT(call, expected, timeout_count) CHECK_ROUNDED(call, expected, timeout_count, timeout_count > 0)
 
-static long timeout_ns, tolerance_ns, last_check_ns;
+static long timeout_ns, tolerance_ns, rounding_ns, last_check_ns;
 static int timeout_ms, futex_word, pipe_ends[2];
 static volatile sig_atomic_t signal_code, signal_value;
 
@@ -66,14 +69,14 @@ static int is_near(long duration_ns, int timeout_count) {
     return labs(duration_ns - timeout_count * timeout_ns) <= tolerance_ns;
 }
 
-static void check_wait(const char *call, long result, long expected, int timeout_count) {
+static void check_wait(const char *call, long result, long expected, int timeout_count, int rounding_count) {
     if (result == -1) result = -errno;
-    long elapsed_ns = read_clock_ns(CLOCK_MONOTONIC) - last_check_ns;
+    long elapsed_ns = read_clock_ns(CLOCK_MONOTONIC) - last_check_ns - rounding_count * rounding_ns;
     if (result != expected || elapsed_ns < timeout_count * timeout_ns || !is_near(elapsed_ns, timeout_count)) {
         fprintf(stderr, "%s returned %ld after %ld ns\n", call, result, elapsed_ns);
         exit(1);
     }
-    last_check_ns += elapsed_ns;
+    last_check_ns += elapsed_ns + rounding_count * rounding_ns;
 }
 
 static void record_signal(int signal, siginfo_t *information, void *context) {
@@ -95,7 +98,7 @@ static void check_clocks(void) {
         long start_ns = read_clock_ns(clocks[index]);
         CHECK_WAIT(syscall(SYS_nanosleep, get_timeout(1), NULL), 0, 1);
         CHECK(syscall(SYS_clock_gettime, clocks[index], &end_time) == 0);
-        CHECK(is_near(to_nanoseconds(end_time) - start_ns, 1));
+        CHECK(is_near(to_nanoseconds(end_time) - start_ns - rounding_ns, 1));
     }
     for (clockid_t clock = CLOCK_REALTIME; clock <= CLOCK_MONOTONIC; clock++) {
         CHECK_WAIT(clock_nanosleep(clock, 0, get_timeout(1), NULL), 0, 1);
@@ -174,10 +177,10 @@ static void check_timerfds(void) {
     for (clockid_t clock = CLOCK_REALTIME; clock <= CLOCK_MONOTONIC; clock++) {
         int timerfd = timerfd_create(clock, 0);
         CHECK(timerfd_settime(timerfd, 0, &(struct itimerspec){.it_value = *get_timeout(1)}, NULL) == 0);
-        CHECK_WAIT(read(timerfd, &expiration_count, 8), 8, 1);
+        CHECK_ROUNDED(read(timerfd, &expiration_count, 8), 8, 1, 0);
         struct itimerspec setting = {.it_value = *get_deadline(clock, 2)};
         CHECK(timerfd_settime(timerfd, TFD_TIMER_ABSTIME, &setting, NULL) == 0);
-        CHECK_WAIT(read(timerfd, &expiration_count, 8), 8, 2);
+        CHECK_ROUNDED(read(timerfd, &expiration_count, 8), 8, 2, 0);
         CHECK(expiration_count == 1 && close(timerfd) == 0);
     }
 }
@@ -194,7 +197,7 @@ static void check_periodic_timerfd(void) {
     CHECK_WAIT(nanosleep(get_timeout(7), NULL), 0, 7);
     CHECK(read(timerfd, &expiration_count, 8) == 8 && expiration_count == 3);
     CHECK(timerfd_gettime(copy, &setting) == 0);
-    CHECK(is_near(to_nanoseconds(setting.it_value), 1) && is_near(to_nanoseconds(setting.it_interval), 2));
+    CHECK(is_near(to_nanoseconds(setting.it_value) + rounding_ns, 1) && is_near(to_nanoseconds(setting.it_interval), 2));
     // A closed timer must not fire the one that gets its descriptor.
     CHECK(close(copy) == 0 && close(timerfd) == 0 && timerfd_create(CLOCK_MONOTONIC, 0) == timerfd);
     CHECK_WAIT(poll(&(struct pollfd){timerfd, POLLIN}, 1, 4 * timeout_ms), 0, 4);
@@ -218,7 +221,7 @@ static void check_interruptions(void) {
     // The handler has SA_RESTART, which timed waits ignore.
     schedule_event(SIGUSR1);
     CHECK_WAIT(nanosleep(get_timeout(3), &remaining_time), -EINTR, 1);
-    CHECK_WAIT(nanosleep(&remaining_time, NULL), 0, 2);
+    CHECK_ROUNDED(nanosleep(&remaining_time, NULL), 0, 2, 0);
     schedule_event(SIGUSR1);
     CHECK_WAIT(syscall(SYS_futex, &futex_word, FUTEX_WAIT, 0, get_timeout(3)), -EINTR, 1);
     schedule_event(SIGUSR1);
@@ -226,12 +229,12 @@ static void check_interruptions(void) {
     // A retry with the same registers is a new call.
     schedule_event(SIGUSR1);
     while (poll(&request, 1, 3 * timeout_ms) != 0) {}
-    CHECK_WAIT(errno, EINTR, 4);
+    CHECK_ROUNDED(errno, EINTR, 4, 2);
 
     schedule_event(0);
     remaining_time = *get_timeout(3);
     CHECK_WAIT(syscall(SYS_ppoll, &request, 1, &remaining_time, NULL, 0), 1, 1);
-    CHECK(request.revents == POLLIN && is_near(to_nanoseconds(remaining_time), 2));
+    CHECK(request.revents == POLLIN && is_near(to_nanoseconds(remaining_time) + rounding_ns, 2));
 }
 
 static void post_semaphore(union sigval value) { sem_post(value.sival_ptr); }
@@ -240,8 +243,8 @@ static void check_signal_timers(void) {
     struct timeval timeout = {timeout_ns / SECOND, timeout_ns % SECOND / 1000};
     struct itimerval alarm_setting = {timeout, timeout};
     CHECK(alarm(7) == 0 && alarm(0) == 7 && setitimer(ITIMER_REAL, &alarm_setting, NULL) == 0);
-    CHECK_WAIT(pause(), -EINTR, 1);
-    CHECK_WAIT(nanosleep(get_timeout(3), NULL), -EINTR, 1);
+    CHECK_ROUNDED(pause(), -EINTR, 1, 0);
+    CHECK_ROUNDED(nanosleep(get_timeout(3), NULL), -EINTR, 1, 0);
     CHECK(getitimer(ITIMER_REAL, &alarm_setting) == 0 && timercmp(&alarm_setting.it_value, &timeout, ==));
     CHECK(alarm(0) > 0);
 
@@ -251,8 +254,8 @@ static void check_signal_timers(void) {
     CHECK(timer_create(CLOCK_MONOTONIC, &event, &timer) == 0);
     CHECK(timer_settime(timer, TIMER_ABSTIME, &setting, NULL) == 0);
     CHECK_WAIT(nanosleep(get_timeout(2), NULL), 0, 2);
-    CHECK(timer_gettime(timer, &setting) == 0 && is_near(to_nanoseconds(setting.it_value), 1));
-    CHECK_WAIT(pause(), -EINTR, 1);
+    CHECK(timer_gettime(timer, &setting) == 0 && is_near(to_nanoseconds(setting.it_value) + rounding_ns, 1));
+    CHECK_ROUNDED(pause(), -EINTR, 1, -1);
     CHECK(signal_code == SI_TIMER && signal_value == 42);
 
     static sem_t semaphore;
@@ -260,13 +263,14 @@ static void check_signal_timers(void) {
     event.sigev_notify_function = post_semaphore;
     CHECK(sem_init(&semaphore, 0, 0) == 0 && timer_create(CLOCK_REALTIME, &event, &timer) == 0);
     CHECK(timer_settime(timer, 0, &setting, NULL) == 0);
-    CHECK_WAIT(sem_wait(&semaphore), 0, 1);
+    CHECK_ROUNDED(sem_wait(&semaphore), 0, 1, -1);
 }
 
 int main(int argument_count, char **arguments) {
     timeout_ms = atoi(arguments[1]);
     timeout_ns = timeout_ms * (SECOND / 1000);
     tolerance_ns = atol(arguments[2]) * (SECOND / 1000);
+    rounding_ns = tolerance_ns == 0 ? SECOND / 1000 : 0;
     last_check_ns = read_clock_ns(CLOCK_MONOTONIC);
     struct sigaction action = {.sa_sigaction = record_signal, .sa_flags = SA_SIGINFO | SA_RESTART};
     CHECK(sigaction(SIGUSR1, &action, NULL) == 0 && sigaction(SIGALRM, &action, NULL) == 0 && pipe(pipe_ends) == 0);

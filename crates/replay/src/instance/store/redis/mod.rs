@@ -10,6 +10,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use foldhash::HashSet;
@@ -19,7 +20,7 @@ use shadowtee_database::{ConnectionCount, MigrationEffect, Snapshot, run_blockin
 use shadowtee_diff::{Effect, StoreWrite};
 use shadowtee_masking::{Masker, Policy};
 use shadowtee_redis::{
-    Command, CommandStream, Key, RedisError, ShadowRedis, SnapshotFile, find_program,
+    ClockTimes, Command, CommandStream, Key, RedisError, ShadowRedis, SnapshotFile, find_program,
 };
 use shadowtee_sandbox::Sandbox;
 use tokio::sync::Mutex;
@@ -206,6 +207,24 @@ impl RedisStore {
     /// Returns the arguments of the execution's commands that can be keys.
     pub fn take_accessed_keys(&self) -> HashSet<Key> {
         self.accessed_keys.take()
+    }
+
+    /// Returns the earliest timeout of a blocking command that `read_commits` has seen, on the monotonic clock.
+    pub async fn find_blocking_deadline(&self) -> Option<Duration> {
+        self.stream.lock().await.get_blocked_clients().find_next_deadline(self.read_clocks())
+    }
+
+    /// Ends the blocking commands whose timeouts have passed.
+    pub async fn end_blocking_commands(&self) -> Result<(), StoreError> {
+        let now = self.read_clocks();
+        let due = self.stream.lock().await.get_blocked_clients().take_due_clients(now);
+        let Some(addresses) = due else { return Ok(()) };
+        self.add_name(self.server.unblock_clients(&self.sandbox, &addresses).await)
+    }
+
+    fn read_clocks(&self) -> ClockTimes {
+        let wall = Duration::from_millis(self.read_clock_ms());
+        ClockTimes { monotonic: self.sandbox.read_timers().now, wall }
     }
 
     fn read_clock_ms(&self) -> u64 {

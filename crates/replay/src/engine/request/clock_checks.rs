@@ -1,0 +1,117 @@
+//! Finds the differences that only the virtual clock causes, because it goes back or stands still.
+
+use foldhash::HashSet;
+use shadowtee_diff::{Observation, Reexecution, Round};
+use shadowtee_verdict::{InconclusiveReason, VerdictKind};
+
+use super::{Outcome, RequestReplay};
+use crate::ReplayError;
+use crate::engine::Engine;
+use crate::engine::pair::{Execution, PairInput};
+use crate::engine::pool::AllowedHistory;
+use crate::engine::search::View;
+use crate::engine::window::WindowPlan;
+
+fn has_server_error(side: &Observation) -> bool {
+    side.outcome.response().is_none_or(|response| response.status >= 500)
+}
+
+/// Whether a side has answered with a server error that production did not have.
+fn has_unexpected_error(round: &Round) -> bool {
+    let production = round.production.capture.exchange.outcome.response();
+    production.is_some_and(|response| response.status < 500)
+        && round
+            .list_observations()
+            .any(|it| it.outcome.response().is_some() && has_server_error(it))
+}
+
+fn has_no_server_error(round: &Round) -> bool {
+    !round.list_observations().any(has_server_error)
+}
+
+/// Whether `side` has written several rows of one table, whose times are equal on a clock that stands still.
+fn may_have_tied_rows(side: &Observation) -> bool {
+    let mut tables = HashSet::default();
+    side.effects.iter().flat_map(|it| it.as_rows()).any(|row| !tables.insert(&row.table.name))
+}
+
+impl RequestReplay<'_> {
+    /// Replaces an `execution` that has failed because the wall clock went back, as a generator of Snowflake IDs does.
+    /// The request's further executions then get a clock that only moves forward too.
+    pub(super) async fn rule_out_clock_reset(
+        &self,
+        view: &View,
+        execution: Execution,
+    ) -> Result<Execution, ReplayError> {
+        if !self.engine.context.run.spec.replay.virtual_clock
+            || !has_unexpected_error(&execution.round)
+            || !self.use_route(|it| it.clock_reset_checks.try_acquire())
+        {
+            return Ok(execution);
+        }
+        let is_caused_by_reset = self.does_clock_reset_cause_error(view).await?;
+        self.use_route(|it| it.clock_reset_checks.record_attempt(is_caused_by_reset));
+        if !is_caused_by_reset {
+            return Ok(execution);
+        }
+        self.window.update(|plan| WindowPlan { has_forward_clock: true, ..plan });
+        self.execute_again(view, 0, AllowedHistory::Any).await
+    }
+
+    /// Whether the same processes fail after their clock has gone back, and not once it has caught up. New ones
+    /// would not tell the clock from what the old ones remember.
+    async fn does_clock_reset_cause_error(&self, view: &View) -> Result<bool, ReplayError> {
+        let Engine { pool, production, .. } = self.engine;
+        let lease = pool.lease_spare_pair(production, AllowedHistory::Any, self.subject).await?;
+        let get_latest_time =
+            || lease.pair.executors.iter().map(|it| it.latest_time.get()).fold(view.time, Ord::max);
+        let execute_at = async |time| {
+            let input = PairInput { time, ..self.build_input(view, 0) };
+            Box::pin(lease.pair.execute(input)).await.map(|execution| execution.round)
+        };
+        Ok(has_no_server_error(&execute_at(get_latest_time()).await?)
+            && has_unexpected_error(&execute_at(view.time).await?)
+            && has_no_server_error(&execute_at(get_latest_time()).await?))
+    }
+
+    /// Withholds a mismatch that is gone while the clocks run, as when the candidate orders its rows by their times.
+    pub(super) async fn rule_out_frozen_clock(
+        &self,
+        rounds: &mut Reexecution,
+        best: &Outcome,
+    ) -> Result<(), ReplayError> {
+        let (comparator, round) = (&self.engine.context.comparator, &best.execution.round);
+        if round.virtual_latencies.is_none()
+            || !may_have_tied_rows(&round.candidate)
+            || rounds.get_verdict(comparator) != VerdictKind::Mismatch
+            || !has_no_server_error(round)
+            || !self.use_route(|it| it.frozen_clock_checks.try_acquire())
+        {
+            return Ok(());
+        }
+        // A running clock makes the comparison of times tolerant, which must not be what removes the difference.
+        let tolerant = Round {
+            is_clock_exact: false,
+            virtual_latencies: None,
+            virtual_duration: None,
+            ..round.clone()
+        };
+        let (plan, mut is_caused) =
+            (self.window.get(), comparator.count_regressions(&tolerant) > 0);
+        // The frozen execution shows that a spare pair has the difference at all.
+        for has_running_clock in [true, false] {
+            if is_caused {
+                self.window.set(WindowPlan { has_running_clock, ..plan });
+                let other = self.execute_again(&best.view, 0, AllowedHistory::Any).await?.round;
+                is_caused = comparator.measure_distance(&other) <= best.distance
+                    && (comparator.count_regressions(&other) == 0) == has_running_clock;
+            }
+        }
+        self.window.set(plan);
+        self.use_route(|it| it.frozen_clock_checks.record_attempt(is_caused));
+        if is_caused {
+            rounds.withhold_verdict(InconclusiveReason::Clock);
+        }
+        Ok(())
+    }
+}
