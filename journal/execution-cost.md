@@ -136,3 +136,45 @@ The candidates are the stricter idle check, the further confirmation rounds and 
 | `orders`: CPU ratio | 21.0; 21.8; 22.4 | 25.3; 22.8; 24.8 |
 | `delivery`: correct verdicts/s | 1.3; 1.1; 1.5 | 0.9; 0.8; 1.7 |
 | `delivery`: CPU ratio | 1,100; 1,171; 653 | 1,120; 1,236; 661 |
+
+## Where the time goes at 19d0f66c, and the patch rows that nobody reads
+
+`perf record -e cpu-clock -g` covered the whole benchmark, and each sample was attributed by its process's command line. Half of the time of `orders` had been unattributed, because only
+the threads of an idle check had been counted, and the worker's own connection to each branch is not among them. Each column is one run on five cores with two workers, at a load average of 65 to 200 on
+32 cores. That load about doubles every figure, and equal builds differed by 30%, so compare the shares and the counts. The runs are short, so starts and race trials weigh more than they would in a long one.
+
+| CPU ms per verdict | `checkout`, 9,602 requests | `orders`, 4,709 requests | With omitted rows | And no needless repetition |
+|---|---|---|---|---|
+| Production, per request | 0.89 | 1.25 | 0.99 | 1.08 |
+| Services | 1.2 | 3.2 | 3.5 | 3.0 |
+| Their backends | 1.6 | 3.2 | 2.9 | 2.8 |
+| The worker's backends: patches, commits, discarding | 0.8 | **6.6** | **1.9** | 1.7 |
+| Appliers and the followers' threads | 0.4 | 0.6 | Under 0.5 | 0.5 |
+| Partition threads | 2.4 | 9.2 | 8.8 | 8.1 |
+| Launchers, mostly sampling memory | 0.4 | 1.5 | 1.1 | 1.2 |
+| Interceptors and tracers | 0.5 | 2.0 | 2.5 | 2.2 |
+| The rest: starts, WAL writers, health probes | 1.0 | 3.3 | 2.7 | 3.1 |
+| All | 8.3 | 29.6 | 23.8 | 22.6 |
+| Executions that were repeated on other sessions' rows | 0 | Not counted | 1,625 + 335 | **23 + 199** |
+
+The candidate of `orders` adds a column, so each order is a shared row. A request gets the 32 newest rows for each word of its messages that equals a foreign key, such as its menu item, and by chance its quantity.
+It reads one of them at most. Each was an `UPDATE` in the branch, with new index entries that later executions had to skip. A third of the requests were then executed again, because an earlier request had added another such row meanwhile.
+
+An update of unindexed columns cannot change which rows a scan fetches. So the extension now records the fetched rows of the tables that have such updates. That proves afterwards whether omitting an update was harmless, and whether a newer one matters.
+The last column has the same `state` misses as the first (7 against 6 of 4,709), and no false verdict.
+
+| Option | Why it was not built |
+|---|---|
+| One statement for all updates of one shape | It saves the protocol and the executor's start, but about half of the samples were in the heap and the indexes. It would not avoid a repetition. |
+| Select fewer rows, such as none for small numbers | It checks less, and nothing would show when. |
+| Learn from a route's plans which indexes it uses | A scan of the primary key can filter by any column, and a small table has another plan than a large one. |
+| Apply an update when its row is fetched | The new version would not be in the statement's snapshot. Changing the fetched tuple instead needs every path that locks or reports a row to do the same. |
+| Omit rows from a route's first execution on | A wrong omission shows the serving process a wrong row, which it may cache. After 32 executions without such a read, that happens once at most for each route, table and server. |
+
+### What stands in the way
+
+- **The services and their backends alone have a ratio of 3.1 on `checkout` and 5.4 on `orders`** in these runs. Production answers many requests for each wake-up, with warm caches. An executor has one request in flight, so each of its processes is woken for every message.
+- The partition threads of `checkout` have no large item. The idle check has 16%, the allocator 8%, race trials 6%, writes to sockets 5%, and the search for cleared booleans 4%.
+- The launcher of each service takes 0.3% of a core on that loaded machine, even while the service is idle. Half of that is its ten wake-ups a second, so cheaper reads of `/proc` would gain 1 to 2% of a run.
+- I guessed that the retained versions of hot rows would dominate at high rates. In a plain PostgreSQL with an old snapshot, a lookup took 3 µs without them, 41 µs with 1,500 and 86 µs with 3,000. That is less than one round trip to a backend.
+- I found no lock that the partitions of a worker hold for long. They share the history's read lock, the comparator's profile, and one `ioctl` on the server's log pipe for each reset and each reading of commits. This was read, and not measured with many partitions.

@@ -15,6 +15,8 @@ pub const MAX_SEQUENCE_VALUE_COUNT: usize = 500_000;
 pub const MAX_RELATION_COUNT: usize = 16_384;
 pub const MAX_DATABASE_COUNT: usize = 256;
 pub const MAX_BACKEND_COUNT: usize = 4096;
+pub const MAX_WATCHED_TABLE_COUNT: usize = 32;
+pub const MAX_WATCHED_READ_COUNT: usize = 64;
 const MAX_STATEMENT_COUNT: usize = 1024;
 /// A statement's text is truncated to this length.
 pub const MAX_TEXT_BYTES: usize = 320;
@@ -109,6 +111,10 @@ pub struct BranchMemory {
     pub fallback_reason: AtomicU8,
     pub fallback_detail: Array<AtomicU8, 256>,
     pub read_table_ids: Array<AtomicU32, MAX_RELATION_COUNT>,
+    /// The tables of which `watched_reads` has the tuples that the service has fetched.
+    pub watched_table_ids: Array<AtomicU32, MAX_WATCHED_TABLE_COUNT>,
+    /// Once it is full, further reads are omitted.
+    pub watched_reads: Array<SharedTupleId, MAX_WATCHED_READ_COUNT>,
     pub statements: Array<StatementCounters, MAX_STATEMENT_COUNT>,
     pub sequence_ranges: Array<SequenceRange, MAX_RELATION_COUNT>,
     /// How many values of its range precede the first draw of each sequence.
@@ -248,12 +254,18 @@ pub struct Log {
     pub notification_bytes: Array<AtomicU8, MAX_NOTIFICATION_BYTES>,
 }
 
-/// The stored form of the extension's `Entry`.
+/// The stored form of the extension's `TupleId`.
 #[repr(C)]
-pub struct SharedEntry {
+pub struct SharedTupleId {
     pub tid: AtomicU64,
     pub relation_id: AtomicU32,
     pub file_number: AtomicU32,
+}
+
+/// The stored form of the extension's `Entry`.
+#[repr(C)]
+pub struct SharedEntry {
+    pub tuple_id: SharedTupleId,
     pub xid: AtomicU32,
     pub top_xid: AtomicU32,
     pub command_id: AtomicU32,
@@ -271,9 +283,9 @@ impl Log {
     }
 
     pub fn clear(&self) {
-        for entry in self.entries.as_slice() {
-            let bucket = self.get_bucket(entry.relation_id.load(Relaxed), entry.tid.load(Relaxed));
-            bucket.store(0, Relaxed);
+        for SharedEntry { tuple_id, .. } in self.entries.as_slice() {
+            self.get_bucket(tuple_id.relation_id.load(Relaxed), tuple_id.tid.load(Relaxed))
+                .store(0, Relaxed);
         }
         self.entries.clear();
         self.notification_bytes.clear();

@@ -75,11 +75,7 @@ impl Entry {
         Self {
             // SAFETY: `Discarded` is the last variant.
             kind: unsafe { core::mem::transmute::<u8, Kind>(kind) },
-            tuple_id: TupleId {
-                relation_id: entry.relation_id.load(Relaxed),
-                file_number: entry.file_number.load(Relaxed),
-                tid: entry.tid.load(Relaxed),
-            },
+            tuple_id: TupleId::load(&entry.tuple_id),
             xid: entry.xid.load(Relaxed),
             top_xid: entry.top_xid.load(Relaxed),
             command_id: entry.command_id.load(Relaxed),
@@ -124,9 +120,7 @@ impl Log {
         let bucket = self.get_bucket(entry.tuple_id.relation_id, entry.tuple_id.tid);
         let index = self.entries.push(|target| {
             target.kind.store(entry.kind as u8, Relaxed);
-            target.relation_id.store(entry.tuple_id.relation_id, Relaxed);
-            target.file_number.store(entry.tuple_id.file_number, Relaxed);
-            target.tid.store(entry.tuple_id.tid, Relaxed);
+            entry.tuple_id.store(&target.tuple_id);
             target.xid.store(entry.xid, Relaxed);
             target.top_xid.store(entry.top_xid, Relaxed);
             target.command_id.store(entry.command_id, Relaxed);

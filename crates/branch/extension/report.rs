@@ -1,4 +1,4 @@
-//! The worker's functions, which read a branch's commits and discard its previous generation.
+//! The worker's functions, which read a branch's commits and watched rows, and discard its previous generation.
 //!
 //! A result is a sequence of records. Integers have 32 bits and are big-endian, and a string has
 //! its length first.
@@ -27,6 +27,10 @@ struct Output(*mut pg::StringInfoData);
 impl Output {
     unsafe fn write_bytes(self, bytes: &[u8]) {
         pg::appendBinaryStringInfo(self.0, bytes.as_ptr().cast(), bytes.len() as c_int);
+    }
+
+    unsafe fn finish(self) -> pg::Datum {
+        pg::cstring_to_text_with_len((*self.0).data, (*self.0).len) as pg::Datum
     }
 
     unsafe fn write_integer(self, value: u32) {
@@ -68,7 +72,20 @@ unsafe fn read_transactions(call: Call) -> pg::Datum {
         output.write_integer(commit_index + 1);
         output.write_integer(commit.xid);
     }
-    pg::cstring_to_text_with_len((*output.0).data, (*output.0).len) as pg::Datum
+    output.finish()
+}
+
+export_sql_function!(read_watched_rows);
+/// Returns a `DELETE` record for each of the branch's `watched_reads` from the index in the argument on.
+unsafe fn read_watched_rows(call: Call) -> pg::Datum {
+    require_role(Role::Worker, "read_watched_rows");
+    let execution = get_execution().expect("the worker's connection has a branch");
+    let output = Output(pg::makeStringInfo());
+    let first_index = get_arguments(call)[0].value as u32 as usize;
+    for read in execution.branch.watched_reads.as_slice().iter().skip(first_index) {
+        write_change(output, &execution, record::DELETE, &[TupleId::load(read)]);
+    }
+    output.finish()
 }
 
 unsafe fn discard_tuples(log: &Log) {

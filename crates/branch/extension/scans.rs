@@ -6,7 +6,7 @@ use crate::access_method::call_heap;
 use crate::connection::{self, Role};
 use crate::error::require_fallback;
 use crate::execution::{Execution, get_execution};
-use crate::layout::{FallbackReason, Log};
+use crate::layout::{BranchMemory, FallbackReason, Log, MAX_WATCHED_READ_COUNT};
 use crate::log::{Entry, Kind};
 use crate::support::{ProcessCell, to_xid, widen_xid};
 use crate::tuples::{TupleId, get_slot_tuple, get_xmin, is_private};
@@ -56,11 +56,26 @@ impl Filter {
         if is_shared && !execution.is_early && connection::get_role() == Role::Service {
             narrow_unchanged_states(execution, tuple);
         }
-        if execution.log.get_entry_count() == 0 {
-            return is_shared;
+        let get_tuple_id = || TupleId::new(relation, (*tuple).t_self);
+        let is_visible = match execution.log.get_entry_count() {
+            0 => is_shared,
+            _ => is_visible_in_log(execution.log, get_tuple_id(), is_shared, snapshot),
+        };
+        if is_visible && !execution.branch.watched_table_ids.as_slice().is_empty() {
+            record_watched_read(execution, get_tuple_id());
         }
-        let tuple_id = TupleId::new(relation, (*tuple).t_self);
-        is_visible_in_log(execution.log, tuple_id, is_shared, snapshot)
+        is_visible
+    }
+}
+
+unsafe fn record_watched_read(execution: &Execution, tuple_id: TupleId) {
+    let BranchMemory { watched_table_ids, watched_reads, .. } = execution.branch;
+    if connection::get_role() == Role::Service
+        && watched_reads.as_slice().len() < MAX_WATCHED_READ_COUNT
+        && watched_table_ids.as_slice().iter().any(|id| id.load(Relaxed) == tuple_id.relation_id)
+        && !watched_reads.as_slice().iter().any(|read| TupleId::load(read) == tuple_id)
+    {
+        execution.with_lock(|| watched_reads.push(|read| tuple_id.store(read)));
     }
 }
 

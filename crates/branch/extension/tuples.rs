@@ -3,7 +3,9 @@
 use core::ffi::c_int;
 use core::mem::zeroed;
 use core::ptr::null_mut;
+use core::sync::atomic::Ordering::Relaxed;
 
+use crate::layout::SharedTupleId;
 use crate::pg;
 
 /// An unused bit of `t_infomask2`.
@@ -28,6 +30,20 @@ impl TupleId {
             file_number: (*(*relation).rd_rel).relfilenode,
             tid: parts.iter().fold(0, |tid, &part| tid << 16 | u64::from(part)),
         }
+    }
+
+    pub fn load(source: &SharedTupleId) -> Self {
+        Self {
+            relation_id: source.relation_id.load(Relaxed),
+            file_number: source.file_number.load(Relaxed),
+            tid: source.tid.load(Relaxed),
+        }
+    }
+
+    pub fn store(self, target: &SharedTupleId) {
+        target.relation_id.store(self.relation_id, Relaxed);
+        target.file_number.store(self.file_number, Relaxed);
+        target.tid.store(self.tid, Relaxed);
     }
 
     pub fn to_item_pointer(self) -> pg::ItemPointerData {

@@ -4,13 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::time::{Duration, Instant, SystemTime};
 
-use tokio_postgres::{Client, Statement};
+use tokio_postgres::{Client, Row, Statement};
 
 use crate::error::{BranchError, Result};
 use crate::extension::Extension;
-use crate::layout::{BranchMemory, MAX_RELATION_COUNT, MAX_SEQUENCE_VALUE_COUNT};
+use crate::layout::{
+    BranchMemory, MAX_RELATION_COUNT, MAX_SEQUENCE_VALUE_COUNT, MAX_WATCHED_READ_COUNT,
+};
 use crate::summary::Summary;
-use crate::transaction::{Transaction, decode_transactions};
+use crate::transaction::{Change, Transaction, decode_transactions, decode_watched_rows};
 
 /// Only a stopped or killed backend holds a branch's lock for long.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -52,6 +54,8 @@ pub struct Branch {
     read_statement: Statement,
     read_commit_count: u32,
     first_unread_entry_index: u32,
+    watched_rows_statement: Statement,
+    taken_row_count: usize,
 }
 
 impl Branch {
@@ -60,8 +64,10 @@ impl Branch {
         index: usize,
         client: Client,
     ) -> Result<Self> {
-        let read_statement =
-            client.prepare("SELECT shadowtee_branch.read_transactions($1)").await?;
+        let (read_statement, watched_rows_statement) = tokio::try_join!(
+            client.prepare("SELECT shadowtee_branch.read_transactions($1)"),
+            client.prepare("SELECT shadowtee_branch.read_watched_rows($1)")
+        )?;
         Ok(Self {
             extension,
             index,
@@ -69,6 +75,8 @@ impl Branch {
             read_statement,
             read_commit_count: 0,
             first_unread_entry_index: 0,
+            watched_rows_statement,
+            taken_row_count: 0,
         })
     }
 
@@ -90,7 +98,7 @@ impl Branch {
             // No transaction has this index, so the call only discards the previous log's tuples.
             self.client.execute(&self.read_statement, &[&i32::MAX]).await?;
         }
-        (self.read_commit_count, self.first_unread_entry_index) = (0, 0);
+        (self.read_commit_count, self.first_unread_entry_index, self.taken_row_count) = (0, 0, 0);
         self.extension.set_statement_limit(self.index, None);
         Ok(())
     }
@@ -168,16 +176,47 @@ impl Branch {
             return Ok(Vec::new());
         }
         let first_index = self.first_unread_entry_index as i32;
-        let transactions = match self.client.query_one(&self.read_statement, &[&first_index]).await
-        {
-            Ok(row) => decode_transactions(row.try_get(0)?, &mut self.first_unread_entry_index)?,
-            Err(error) if error.code().is_some() && self.get_summary().fallback.is_some() => {
-                Vec::new()
-            }
-            Err(error) => return Err(error.into()),
+        let transactions = match self.query_records(&self.read_statement, first_index).await? {
+            Some(row) => decode_transactions(row.try_get(0)?, &mut self.first_unread_entry_index)?,
+            None => Vec::new(),
         };
         self.read_commit_count = commit_count;
         Ok(transactions)
+    }
+
+    /// Records the rows that the service fetches from the table `table_id` until the next reset, whether or not
+    /// they satisfy a statement's conditions. Returns false if too many tables are watched. The view must not be split.
+    pub fn watch_table(&self, table_id: u32) -> Result<bool> {
+        self.with_lock(|memory| {
+            memory.watched_table_ids.push(|id| id.store(table_id, Relaxed)).is_some()
+        })
+    }
+
+    /// Returns the rows of watched tables that the service has fetched since the last call or reset, as deletions.
+    /// Returns `None` if some are unknown, because they are too many or [`Self::get_summary`] has a fallback.
+    pub async fn take_watched_rows(&mut self) -> Result<Option<Vec<Change>>> {
+        match self.get_memory().watched_reads.as_slice().len() {
+            MAX_WATCHED_READ_COUNT => return Ok(None),
+            row_count if row_count == self.taken_row_count => return Ok(Some(Vec::new())),
+            _ => {}
+        }
+        let first_index = self.taken_row_count as i32;
+        let Some(row) = self.query_records(&self.watched_rows_statement, first_index).await? else {
+            return Ok(None);
+        };
+        let rows = decode_watched_rows(row.try_get(0)?)?;
+        self.taken_row_count += rows.len();
+        Ok((self.taken_row_count < MAX_WATCHED_READ_COUNT).then_some(rows))
+    }
+
+    /// Returns `None` if `statement` has failed, and the summary has a fallback.
+    async fn query_records(&self, statement: &Statement, first_index: i32) -> Result<Option<Row>> {
+        match self.client.query_one(statement, &[&first_index]).await {
+            Err(error) if error.code().is_some() && self.get_summary().fallback.is_some() => {
+                Ok(None)
+            }
+            result => Ok(Some(result?)),
+        }
     }
 
     /// Returns what the service has done since the reset, apart from its writes.
@@ -235,6 +274,8 @@ fn start_generation(
     memory.fallback_reason.store(0, Release);
     memory.fallback_detail.clear();
     memory.read_table_ids.clear();
+    memory.watched_table_ids.clear();
+    memory.watched_reads.clear();
     memory.statements.clear();
     memory.supplied_values.clear();
     memory.sequence_draws.clear();

@@ -19,7 +19,8 @@ BEGIN
             ('get_routine', 'internal', 'table_am_handler'),
             ('mark_state', '', 'bigint'),
             ('set_horizon', 'state bigint', 'void'),
-            ('read_transactions', 'first_entry_index integer', 'bytea')
+            ('read_transactions', 'first_entry_index integer', 'bytea'),
+            ('read_watched_rows', 'first_read_index integer', 'bytea')
         ) AS definitions (name, parameters, result_type)
     LOOP
         EXECUTE format(

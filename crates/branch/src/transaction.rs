@@ -82,6 +82,15 @@ pub(crate) fn decode_transactions(
     Ok(transactions)
 }
 
+/// Returns the rows in a result of `read_watched_rows`, as deletions.
+pub(crate) fn decode_watched_rows(mut input: &[u8]) -> Result<Vec<Change>> {
+    let mut rows = Vec::new();
+    while input.try_get_u8().is_ok() {
+        rows.push(decode_change(&mut input, RowOperation::Delete)?);
+    }
+    Ok(rows)
+}
+
 fn decode_change(input: &mut &[u8], operation: RowOperation) -> Result<Change> {
     let table_id = input.try_get_u32()?;
     let partition_id = Some(input.try_get_u32()?).filter(|&id| id != table_id);

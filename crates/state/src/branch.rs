@@ -11,7 +11,10 @@ use crate::error::Result;
 use crate::private::PrivateBranch;
 use crate::shared::SharedBranch;
 use crate::startup::{MAX_STARTUP_ROW_COUNT, convert_rows, is_repeatable};
-use crate::{BranchCommits, BranchSpec, ChangeHistory, StaleTable, State, StateError, StateServer};
+use crate::{
+    BranchCommits, BranchSpec, ChangeHistory, FetchedRows, StaleTable, State, StateError,
+    StateServer,
+};
 
 /// The database that one executor sees. It is used from one thread, and keeps its server running.
 pub struct Branch {
@@ -127,6 +130,20 @@ impl Branch {
             }
         }
         Ok(commits)
+    }
+
+    /// Whether [`take_commits`](Self::take_commits) has found that the execution may have read one of
+    /// [`BranchSpec::unlikely_rows`] that the reset has omitted. Its results are then invalid. No later reset of a
+    /// branch of this server omits a row of that table for that group.
+    pub fn has_read_omitted_row(&self) -> bool {
+        matches!(&self.kind, BranchKind::Shared(branch) if branch.has_read_omitted_row.get())
+    }
+
+    /// Returns the rows that the execution had fetched at the last call of [`take_commits`](Self::take_commits), from
+    /// the tables in which its group has had [`BranchSpec::unlikely_rows`].
+    pub fn get_fetched_rows(&self) -> FetchedRows {
+        let BranchKind::Shared(branch) = &self.kind else { return FetchedRows::default() };
+        branch.fetched_rows.borrow().clone()
     }
 
     /// Lists the tables that lack production's changes in the current state. A private database has none, because

@@ -6,6 +6,7 @@
 
 mod branch;
 mod error;
+mod fetched_rows;
 mod follower;
 mod history;
 mod holds;
@@ -24,12 +25,14 @@ pub use shadowtee_database::{Assignment, PatchOperation};
 
 pub use crate::branch::Branch;
 pub use crate::error::StateError;
+pub use crate::fetched_rows::FetchedRows;
 pub use crate::history::{ChangeHistory, Coverage};
 pub use crate::holds::HistoryHold;
 pub use crate::server::{ServerStatistics, StateServer};
 pub use crate::shared::check_branch_support;
 pub use crate::spec::{
-    BranchCommits, BranchSpec, ChangeLogOpener, GeneratedKey, StateServerSpec, intersect_states,
+    BranchCommits, BranchSpec, ChangeLogOpener, GeneratedKey, StateServerSpec, UnlikelyRows,
+    intersect_states,
 };
 pub use crate::stale_tables::StaleTable;
 pub use crate::startup::convert_rows;

@@ -52,22 +52,28 @@ impl PatchLoader {
         Ok(Self { writer: PatchWriter::create(client, &prefix.0).await?, prefix })
     }
 
-    /// Writes what the service wrote as it started, and then the rows of `spec`.
+    /// Writes what the service wrote as it started, and then the rows of `spec` except those at the sorted
+    /// `omitted_indexes`.
     pub async fn load_patches(
         &mut self,
         client: &Client,
         startup_patch: &[PatchOperation],
         spec: &BranchSpec,
+        omitted_indexes: &[usize],
     ) -> Result<()> {
         let convert_error = |error| match is_refusal(&error) {
             true => StateError::PatchRefused(error.to_string()),
             false => error.into(),
         };
-        for (patch, precedence) in
-            [(startup_patch, Precedence::StoredRow), (&spec.patch, Precedence::Patch)]
-        {
-            let operations = patch.iter().filter(|it| self.prefix.strip_from(it.table()).is_some());
-            let operations = Vec::from_iter(operations);
+        for (patch, precedence, omitted_indexes) in [
+            (startup_patch, Precedence::StoredRow, &[][..]),
+            (&spec.patch, Precedence::Patch, omitted_indexes),
+        ] {
+            let operations = patch.iter().enumerate().filter(|(index, it)| {
+                omitted_indexes.binary_search(index).is_err()
+                    && self.prefix.strip_from(it.table()).is_some()
+            });
+            let operations = Vec::from_iter(operations.map(|(_, it)| it));
             self.writer
                 .apply_patch(client, &operations, precedence)
                 .await

@@ -40,6 +40,8 @@ pub struct BranchSpec {
     pub early_view: Option<(State, u32)>,
     /// Applied in order. No trigger fires, and a missing row is no error.
     pub patch: Vec<PatchOperation>,
+    /// The part of `patch` that the execution probably does not read.
+    pub unlikely_rows: Option<UnlikelyRows>,
     /// A table with one boolean or numeric column, in which each `false` or 0 then becomes `true` or 1. For a
     /// table of more than 10,000 rows, the reset fails with [`PatchRefused`](crate::StateError::PatchRefused).
     pub true_column: Option<Arc<TableSchema>>,
@@ -47,6 +49,16 @@ pub struct BranchSpec {
     pub generated_keys: Vec<GeneratedKey>,
     /// After those, a sequence continues this many increments past its position in the image.
     pub sequence_offset: u64,
+}
+
+/// Operations that a branch of a shared server may omit. If the execution reads such a row after all,
+/// [`Branch::has_read_omitted_row`](crate::Branch::has_read_omitted_row) tells so.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnlikelyRows {
+    /// Identifies the executions that read alike, such as those of one route.
+    pub group: u64,
+    /// Indexes into [`BranchSpec::patch`].
+    pub indexes: Vec<usize>,
 }
 
 /// Values for the sequence of one column. They are ignored if the column has no sequence.

@@ -116,7 +116,7 @@ impl Patch {
         let rows = ids.map(|id| &self.rows[&id]);
         let rows = rows.chain(overrides.list_row_ids().into_iter().map(|id| &overrides.rows[&id]));
         let mut operations =
-            Vec::from_iter(rows.flat_map(|row| row.get_patch(position).clone().list_operations()));
+            Vec::from_iter(rows.flat_map(|row| row.get_patch(position).list_operations()));
         // A deleted or updated row may release a unique value.
         operations.sort_by_key(|operation| match operation {
             PatchOperation::Delete { .. } => 0,
@@ -147,19 +147,20 @@ impl Patch {
         }
     }
 
-    /// Whether [`Self::list_operations`] has the same result for `other` in `tables`, apart from the order.
+    /// Whether [`Self::list_operations`] has the same result for `other`, apart from the order and the operations
+    /// that `is_relevant` rejects.
     pub fn has_same_rows(
         &self,
         other: &Self,
         (overrides, position): (&Self, Position),
-        tables: &[TableId],
+        is_relevant: impl Fn(&PatchOperation) -> bool,
     ) -> bool {
         let further_ids = other.rows.keys().filter(|&&id| !self.has_row(id));
         self.rows.keys().chain(further_ids).filter(|&&id| !overrides.has_row(id)).all(|id| {
             let [own, other] = [self, other].map(|it| Some(it.rows.get(id)?.get_patch(position)));
             let list_operations = |patch: Option<&RowPatch>| {
-                let mut operations = patch.cloned().unwrap_or_default().list_operations();
-                operations.retain(|operation| tables.contains(&identify_table(operation.table())));
+                let mut operations = patch.map(RowPatch::list_operations).unwrap_or_default();
+                operations.retain(&is_relevant);
                 operations
             };
             own.zip(other).is_some_and(|(own, other)| std::ptr::eq(own, other))

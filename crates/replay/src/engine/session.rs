@@ -9,11 +9,12 @@ use shadowtee_state::{ChangeHistory, PatchOperation, State};
 use shadowtee_verdict::{InconclusiveReason, Side};
 
 use super::differences::{Attachment, DatedDifference, generates_key, is_expressible};
+use super::execution_reads::ExecutionReads;
 use super::fallback::SnapshotSession;
 use super::keys::SessionKeys;
 use super::notices::EarlyResult;
 use super::own_identifiers::DerivedValues;
-use super::patch::{Patch, Position, RowId, TableId, get_change, identify_row};
+use super::patch::{Patch, Position, RowId, get_change, identify_row};
 use super::pool::Processes;
 use super::shared_rows::SharedRows;
 use super::words::list_request_texts;
@@ -199,15 +200,17 @@ impl SessionMemory {
         operations
     }
 
-    /// Whether two results of [`Self::collect_rows`] give both sides the same rows in `tables` at `position`.
+    /// Whether two results of [`Self::collect_rows`] are the same at `position` for an execution with `reads`.
     pub(super) fn are_rows_equal(
         &self,
         [rows, other]: [&[Patch; 2]; 2],
         position: Position,
-        tables: &[TableId],
+        reads: &ExecutionReads,
     ) -> bool {
-        let mut sides = rows.iter().zip(other).zip(&self.writes);
-        sides.all(|((rows, other), writes)| rows.has_same_rows(other, (writes, position), tables))
+        Side::ALL.iter().all(|&side| {
+            let (index, is_relevant) = (side as usize, |it: &_| reads.may_depend_on(side, it));
+            rows[index].has_same_rows(&other[index], (&self.writes[index], position), is_relevant)
+        })
     }
 
     /// Returns the keys that differ between production's rows and the control's.

@@ -230,7 +230,7 @@ impl Sessions {
         self.move_to(spec.state).await?;
         for Database { client, patch_loader, sequences, .. } in &mut self.databases {
             set_sequences(client, sequences, |range| range.get_value(spec.sequence_offset)).await?;
-            patch_loader.load_patches(client, startup_patch, spec).await?;
+            patch_loader.load_patches(client, startup_patch, spec, &[]).await?;
         }
         if !spec.patch.is_empty() || spec.true_column.is_some() || !startup_patch.is_empty() {
             self.read_commits().await?;

@@ -16,7 +16,7 @@ use super::database_branch::DatabaseBranch;
 use super::{BranchSlot, SharedServer};
 use crate::error::Result;
 use crate::startup::STARTUP_SEQUENCE_OFFSET;
-use crate::{BranchCommits, BranchSpec, StaleTable, State, intersect_states};
+use crate::{BranchCommits, BranchSpec, FetchedRows, StaleTable, State, intersect_states};
 
 pub(crate) struct SharedBranch {
     acceptor: Acceptor,
@@ -28,6 +28,8 @@ pub(crate) struct SharedBranch {
     pinned_id: Cell<Option<Arc<StateId>>>,
     /// By branch index, while statements are held.
     released_counts: RefCell<BTreeMap<usize, u32>>,
+    pub has_read_omitted_row: Cell<bool>,
+    pub fetched_rows: RefCell<FetchedRows>,
     slot: BranchSlot,
 }
 
@@ -53,6 +55,8 @@ impl SharedBranch {
             state_id: Cell::new(*id),
             pinned_id: Cell::new(Some(id)),
             released_counts: RefCell::default(),
+            has_read_omitted_row: Cell::default(),
+            fetched_rows: RefCell::default(),
             slot,
         })
     }
@@ -76,6 +80,8 @@ impl SharedBranch {
         });
         let view = View { state: get_id(spec.state)?, split: split.transpose()? };
         let mut databases = self.lock_databases().await?;
+        self.has_read_omitted_row.set(false);
+        self.fetched_rows.take();
         self.state.set(spec.state);
         self.state_id.set(view.state);
         for database in databases.iter_mut() {
@@ -102,13 +108,18 @@ impl SharedBranch {
         let (mut databases, state) = (self.lock_databases().await?, self.state.get());
         let mut commits =
             BranchCommits { unchanged_states: 0..=State::MAX, ..BranchCommits::new(state) };
+        let mut fetched_rows = FetchedRows::default();
         for database in databases.iter_mut() {
+            if database.check_omitted_rows(&mut fetched_rows).await? {
+                self.has_read_omitted_row.set(true);
+            }
             let summary = database.read_commits(&mut commits).await?;
             let states =
                 self.slot.server.timeline.borrow().find_states(summary.unchanged_states, state);
             commits.unchanged_states = intersect_states(&commits.unchanged_states, &states);
             commits.statement_count = commits.statement_count.max(summary.statement_count);
         }
+        self.fetched_rows.replace(fetched_rows);
         Ok(commits)
     }
 

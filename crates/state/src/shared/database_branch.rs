@@ -9,14 +9,16 @@ use shadowtee_branch::{
 use shadowtee_database::{DatabaseEvent, PatchOperation, mark_transaction_ids};
 
 use super::catalog::Catalog;
+use super::omitted_rows::OmittedRows;
 use crate::error::Result;
 use crate::patches::PatchLoader;
-use crate::{BranchCommits, BranchSpec, GeneratedKey, StateError};
+use crate::{BranchCommits, BranchSpec, FetchedRows, GeneratedKey, StateError};
 
 pub(super) struct DatabaseBranch {
     branch: Branch,
     catalog: Arc<Catalog>,
     patch_loader: PatchLoader,
+    omitted_rows: OmittedRows,
     /// By OID: the furthest value that the service has ever drawn from a reserved range.
     furthest_values: HashMap<u32, i64>,
 }
@@ -41,6 +43,7 @@ impl DatabaseBranch {
             patch_loader: PatchLoader::create(branch.get_client(), catalog.prefix.clone()).await?,
             branch,
             catalog: catalog.clone(),
+            omitted_rows: OmittedRows::default(),
             furthest_values: HashMap::default(),
         })
     }
@@ -65,7 +68,18 @@ impl DatabaseBranch {
                 self.branch.supply_sequence_values(id, values)?;
             }
         }
-        self.patch_loader.load_patches(self.branch.get_client(), startup_patch, spec).await
+        let omitted_indexes =
+            self.omitted_rows.select_omissions(&self.branch, &self.catalog, spec).await?;
+        let client = self.branch.get_client();
+        self.patch_loader.load_patches(client, startup_patch, spec, &omitted_indexes).await
+    }
+
+    /// Adds this database's part to `rows`. Returns whether the service may have read a row since the last call whose
+    /// operation the reset has omitted.
+    pub async fn check_omitted_rows(&mut self, rows: &mut FetchedRows) -> Result<bool> {
+        let has_read = self.omitted_rows.check_reads(&mut self.branch, &self.catalog).await?;
+        rows.extend(self.omitted_rows.get_fetched_rows());
+        Ok(has_read)
     }
 
     pub fn find_unsupported(&self) -> Option<String> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shadowtee_capture::{ColumnValue, RowChange, RowOperation, TableSchema};
+use shadowtee_capture::{ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema};
 use shadowtee_diff::RowDifference;
 use shadowtee_state::{Assignment, PatchOperation};
 
@@ -47,6 +47,15 @@ impl Row {
     /// Returns the row after `change`, or before it if that deletes the row.
     pub fn from_change(change: &RowChange) -> Self {
         Self { table: change.table.clone(), values: get_row_values(change).to_vec() }
+    }
+
+    /// Returns the values that identify the row, and `None` for the others.
+    fn copy_key(&self) -> Vec<ColumnValue> {
+        let (values, has_key) = (self.table.columns.iter().zip(&self.values), has_key(&self.table));
+        let to_key_value = |(column, value): (&ColumnSchema, &ColumnValue)| {
+            value.as_ref().filter(|_| column.is_key || !has_key).cloned()
+        };
+        values.map(to_key_value).collect()
     }
 
     fn find_column(&self, name: &str) -> Option<usize> {
@@ -182,16 +191,16 @@ impl ColumnPatches {
         row
     }
 
-    fn list_assignments(self, row: &Row) -> Vec<(usize, Assignment)> {
-        let assignments = self.0.into_iter().filter_map(|(name, patch)| {
-            let assignment = match patch {
+    fn list_assignments(&self, row: &Row) -> Vec<(usize, Assignment)> {
+        let assignments = self.0.iter().filter_map(|(name, patch)| {
+            let assignment = match patch.clone() {
                 ColumnPatch::Added(value) => Assignment::Value(value),
                 ColumnPatch::Increment(step) => Assignment::Increment(step.to_string()),
                 ColumnPatch::Replace { production, side } => {
                     Assignment::Replace { expected: production, value: side }
                 }
             };
-            Some((row.find_column(&name)?, assignment))
+            Some((row.find_column(name)?, assignment))
         });
         assignments.collect()
     }
@@ -269,19 +278,16 @@ impl RowPatch {
     }
 
     /// Returns what turns production's row into the side's.
-    pub fn list_operations(self) -> Vec<PatchOperation> {
+    pub fn list_operations(&self) -> Vec<PatchOperation> {
         match self {
             Self::Equal => Vec::new(),
             Self::Columns(row, columns) => {
-                let assignments = columns.list_assignments(&row);
-                vec![PatchOperation::Update {
-                    table: row.table,
-                    old_values: row.values,
-                    assignments,
-                }]
+                let (table, assignments) = (row.table.clone(), columns.list_assignments(row));
+                vec![PatchOperation::Update { table, old_values: row.copy_key(), assignments }]
             }
-            Self::Surplus(Row { table, values }, count) => {
-                let operation = match count > 0 {
+            Self::Surplus(row, count) => {
+                let Row { table, values } = row.clone();
+                let operation = match *count > 0 {
                     true => PatchOperation::Upsert { table, values },
                     false => PatchOperation::Delete { table, old_values: values },
                 };

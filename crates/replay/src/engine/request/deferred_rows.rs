@@ -15,6 +15,7 @@ use super::repetition::Rating;
 use super::session_rows::LoadedRows;
 use super::{Outcome, RequestReplay};
 use crate::ReplayError;
+use crate::engine::execution_reads::ExecutionReads;
 use crate::engine::pair::Execution;
 use crate::engine::patch::{Position, TableId, identify_row, identify_table};
 use crate::engine::pool::AllowedHistory;
@@ -52,6 +53,8 @@ pub(super) struct DeferredCheck {
     window: WindowPlan,
     needs_history: Option<bool>,
     tables: Vec<TableId>,
+    /// Those of its execution on `rows`.
+    reads: ExecutionReads,
     rating: Rating,
     fields: Fields,
     added_value_hash: u64,
@@ -207,6 +210,7 @@ impl<'a> RequestReplay<'a> {
             window: self.window.get(),
             needs_history: self.needs_history.get(),
             tables: best.execution.list_read_tables(),
+            reads: best.execution.list_reads(),
             rating: self.rate_outcome(best),
             is_replaceable: fields.is_empty() && has_replaceable_differences(round),
             fields,
@@ -278,7 +282,7 @@ impl Engine {
         rows.keep_rows_of(&check.rows, &self.shared_rows.borrow());
         let position = Position { state: view.state, time: subject.get_end() };
         let patches = [&check.rows.patches, &rows.patches];
-        if check.session.borrow().are_rows_equal(patches, position, &check.tables) {
+        if check.session.borrow().are_rows_equal(patches, position, &check.reads) {
             return Ok(());
         }
         let revision = Revision { session, recorded_shapes: check.late_shapes.clone() };
@@ -298,7 +302,7 @@ impl Engine {
         let Some(other) = replay.execute_on_rows(&view, check.rating, rows).await? else {
             return Ok(());
         };
-        check.rows = replay.rows.clone();
+        (check.rows, check.reads) = (replay.rows.clone(), other.list_reads());
         let (fields, added_value_hash) =
             (comparator.list_side_differences(&other.round), hash_added_values(&other.round));
         let has_other_fields = replay.record_dependent_fields([&check.fields, &fields]);

@@ -3,6 +3,7 @@
 mod branches;
 mod containment;
 mod equivalence;
+mod omitted_rows;
 mod schema_changes;
 mod several_databases;
 
