@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::LogClient;
-use crate::files::protocol::{self, METADATA_TIMEOUT, TRANSFER_TIMEOUT, fetch_frames};
+use crate::files::protocol::{self, FileProbe, METADATA_TIMEOUT, TRANSFER_TIMEOUT, fetch_frames};
 use crate::files::{BlockId, FileError, FileInfo, FileState, Frames, run_blocking};
 
 const VOTER_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
@@ -238,17 +238,21 @@ async fn read_from_replicas(
     }
     let (block, start) = BlockId::locate_offset(name, offset);
     let (mut state, mut state_count, mut last_error) = (FileState::default(), 0, None);
+    let mut absence_count = 0;
     while let Some((client, result)) = probes.next().await {
-        let (own_state, has_bytes) = result.unwrap_or_else(|error| {
-            last_error = Some(FileError::from_cause(error));
-            (None, false)
-        });
+        let FileProbe { state: own_state, has_byte, knows_all_files } =
+            result.unwrap_or_else(|error| {
+                last_error = Some(FileError::from_cause(error));
+                FileProbe::default()
+            });
         state = state.merge(own_state.unwrap_or_default());
         state_count += usize::from(own_state.is_some());
-        if state.is_deleted() {
+        // A durable file is on a majority, which has a replica in common with every other majority.
+        absence_count += usize::from(knows_all_files && own_state.is_none());
+        if state.is_deleted() || state_count == 0 && is_majority(absence_count, replicas) {
             return Err(FileError::Missing(name.into()));
         }
-        if has_bytes {
+        if has_byte {
             match fetch_frames(client, &block, start..start.saturating_add(max_length)).await {
                 Ok(Some(frames)) => {
                     let skipped_length = (start - frames.range.start) as usize;

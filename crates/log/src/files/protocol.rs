@@ -23,8 +23,8 @@ pub(crate) const LIST_VOTERS: ShardMethod<(), Vec<Member>> =
     Method::new("log.list_voters", READER_ROLES).idempotent();
 pub(crate) const LIST_FILES: Method<(), FileListing> =
     Method::new("log.list_files", READER_ROLES).idempotent();
-/// Returns the named file's state, and whether the node can supply the byte at the offset.
-pub(crate) const PROBE_FILE: Method<(String, u64), (Option<FileState>, bool)> =
+/// Describes the named file, and the byte at the offset.
+pub(crate) const PROBE_FILE: Method<(String, u64), FileProbe> =
     Method::new("log.probe_file", READER_ROLES).idempotent();
 /// Returns the frames that overlap the range, as far as the node has them.
 pub(crate) const READ_FRAMES: Method<(BlockId, Range<u32>), WithPayloads<()>> =
@@ -35,6 +35,17 @@ pub(crate) const WRITE_FRAMES: Method<WithPayloads<BlockId>, Result<bool, FileEr
 /// Seals or deletes the named file.
 pub(crate) const MERGE_FILE_STATE: Method<(String, FileState), Result<(), FileError>> =
     Method::new("log.merge_file_state", &[Role::Admin]).idempotent();
+
+/// What one node knows of a file.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct FileProbe {
+    pub state: Option<FileState>,
+    /// Whether the node can supply the requested byte.
+    pub has_byte: bool,
+    /// Whether the node knows every file whose write it has ever acknowledged, even on a disk that
+    /// it has lost since.
+    pub knows_all_files: bool,
+}
 
 /// The files that one node knows, tombstones included.
 #[derive(Clone, Debug, Serialize, Deserialize)]

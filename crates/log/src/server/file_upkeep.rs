@@ -29,6 +29,13 @@ struct Peer {
     files: BTreeMap<String, FileInfo>,
 }
 
+/// Whether each majority of `voters` that includes this node has one of `peers` too, or no other node.
+fn has_listed_every_majority(voters: &[Member], peers: &[Peer]) -> bool {
+    let is_listed = |voter: &&Member| peers.iter().any(|peer| peer.name == voter.name);
+    let unlisted_count = voters.len() - voters.iter().filter(is_listed).count();
+    !voters.is_empty() && unlisted_count <= (voters.len() / 2).max(1)
+}
+
 impl FileReplica {
     /// Keeps the node's files equal to those of its peers. Never returns.
     ///
@@ -43,6 +50,11 @@ impl FileReplica {
             has_caught_up &= is_member;
             let peers = self.poll_peers(members, has_caught_up && !has_failed).await;
             let mut result = self.merge_states(&peers).await.map(|()| true);
+            if !is_member
+                || result.is_ok() && has_listed_every_majority(&self.list_voters(), &peers)
+            {
+                self.knows_all_files.store(is_member, Ordering::SeqCst);
+            }
             // Afterwards, the writes in flight would make a healthy replica give up its leadership.
             let missing_count = if has_caught_up { 0 } else { self.count_missing_blocks() };
             node.missing_block_count.store(missing_count, Ordering::Relaxed);

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use shadowtee_capture::ShardId;
 use shadowtee_replication::Member;
@@ -11,7 +12,7 @@ use tokio::task::JoinSet;
 
 use super::ServerError;
 use super::shard::Shard;
-use crate::files::protocol::{self, FileListing};
+use crate::files::protocol::{self, FileListing, FileProbe};
 use crate::files::{BlockBucket, BlockId, FileError, FileStore, Frames, run_blocking};
 
 const DIRECTORY_NAME: &str = "files";
@@ -27,6 +28,8 @@ pub(super) struct FileReplica {
     /// Shard 0, whose members replicate the files.
     pub shard: Arc<Shard>,
     pub store: Arc<FileStore>,
+    /// See [`FileProbe::knows_all_files`].
+    pub knows_all_files: AtomicBool,
 }
 
 impl FileReplica {
@@ -39,7 +42,7 @@ impl FileReplica {
         let path = shard.objects.node.directory.join(DIRECTORY_NAME);
         let store = FileStore::open(path.clone());
         let store = Arc::new(store.map_err(|error| ServerError::Storage { path, error })?);
-        let replica = Arc::new(Self { shard, store });
+        let replica = Arc::new(Self { shard, store, knows_all_files: AtomicBool::new(false) });
         replica.add_methods(router);
         tasks.spawn(replica.clone().run_repair());
         tasks.spawn(replica.clone().run_scrubbing());
@@ -56,7 +59,9 @@ impl FileReplica {
             Ok(FileListing { first_timeline: replica.get_first_timeline(), files })
         });
         router.add_with_state(protocol::PROBE_FILE, self, |replica, (name, offset)| async move {
-            Ok(replica.store.probe_file(&name, offset))
+            let knows_all_files = replica.knows_all_files.load(SeqCst);
+            let (state, has_byte) = replica.store.probe_file(&name, offset);
+            Ok(FileProbe { state, has_byte, knows_all_files })
         });
         router.add_with_state(protocol::READ_FRAMES, self, |replica, (block, range)| async move {
             let frames = replica.read_frames(block, range).await;
@@ -103,7 +108,7 @@ impl FileReplica {
         Some(BlockBucket::new(store, self.get_first_timeline()?))
     }
 
-    fn list_voters(&self) -> Vec<Member> {
+    pub fn list_voters(&self) -> Vec<Member> {
         let members = self.shard.group.get_status().members.into_iter();
         members.filter(|status| status.is_voter).map(|status| status.member).collect()
     }

@@ -163,6 +163,25 @@ async fn corrupt_blocks_are_repaired_and_a_returning_replica_deletes_its_copy() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_majority_proves_that_a_file_is_missing() {
+    let mut cluster = start_cluster("").await;
+    let client = FileClient::new(&cluster.log);
+    // A replica that has copied a block from one peer has polled the other one too.
+    create_file(&cluster, NAME).await;
+    wait_for_block_count(&cluster, &LOG_NODES, 3).await;
+    for node in ["log-1", "log-2"] {
+        fs::remove_file(&list_blocks(&cluster, node)[0]).unwrap();
+        wait_for_block_count(&cluster, &[node], 3).await;
+    }
+    cluster.stop("log-3", Signal::KILL);
+    wait_until_ok(async || match client.read_chunk("2.changes", 0, 1).await {
+        Err(FileError::Missing(_)) => Ok(()),
+        result => Err(format!("{result:?}")),
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn files_move_with_the_first_shard_to_other_nodes() {
     let mut cluster = start_cluster("").await;
     let (content, new_nodes) = (create_file(&cluster, NAME).await, ["log-4", "log-5", "log-6"]);
