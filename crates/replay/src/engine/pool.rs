@@ -6,6 +6,7 @@
 mod drain;
 mod serving;
 mod sessions;
+mod startup;
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -64,6 +65,8 @@ impl ExecutorPool {
             let startups = [left, right].map(|sides| &*sides[Side::Control as usize]);
             context.comparator.learn_from_startups(startups, time);
         }
+        Box::pin(startup::remove_surplus_job_runs(context, production, &mut effects[0], time))
+            .await?;
         compare_unowned_effects(context, effects.swap_remove(0), time);
         let executors = pairs.iter().flat_map(|pair| &pair.executors);
         executors.for_each(|executor| executor.instance.recorder.start_counting());
