@@ -16,7 +16,8 @@ Causes = dict[str, dict[str, float]]
 
 def read_ended_partitions(directory: Path, run_number: int) -> str | None:
     """Return the log lines of the run's partitions, if each of those has ended."""
-    log = "".join(path.read_text(errors="replace") for path in directory.rglob("*.log"))
+    paths = [*directory.glob("worker*.log"), *directory.glob("*/output/worker.*.log")]
+    log = "".join(path.read_text(errors="replace") for path in paths)
     lines = re.findall(rf"(partition{{run={run_number} .*?}}): (.*)", log)
     started = {partition for partition, text in lines if ": replaying from " in text}
     ended = {partition for partition, text in lines if END_PATTERN.search(text)}

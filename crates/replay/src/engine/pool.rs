@@ -57,9 +57,12 @@ impl ExecutorPool {
         let startups = (0..pair_count).map(|_| ExecutorPair::start(context, production, time));
         let (pairs, mut effects): (Vec<_>, Vec<_>) =
             try_join_all(startups).await?.into_iter().unzip();
+        let repetition_pairs = SparePairs::new(pair_count + 1);
         // A second start of the control shows which values of a start are noise.
         if pair_count == 1 && remove_equal_effects(context, &mut effects[0].clone(), time) {
-            effects.push(Box::pin(ExecutorPair::start(context, production, time)).await?.1);
+            let (pair, startups) = Box::pin(ExecutorPair::start(context, production, time)).await?;
+            repetition_pairs.add_pair(pair, None);
+            effects.push(startups);
         }
         for [left, right] in effects.array_windows() {
             let startups = [left, right].map(|sides| &*sides[Side::Control as usize]);
@@ -75,7 +78,7 @@ impl ExecutorPool {
             context: context.clone(),
             serving_pairs: pairs.into_iter().map(ServingPair::new).collect(),
             last_assigned_index: Cell::default(),
-            repetition_pairs: SparePairs::new(pair_count + 1),
+            repetition_pairs,
             confirmation_pairs: SparePairs::new(CONFIRMATION_PAIR_COUNT),
             session_pair: SessionPair::default(),
         })
@@ -107,6 +110,16 @@ impl ExecutorPool {
         held_byte_count: Option<usize>,
     ) -> ServingTurn<'_> {
         self.serving_pairs[index].wait_for_turn(&self.context, subject, held_byte_count).await
+    }
+
+    /// Waits for the serving pair `index`, unless it has no open window by then.
+    pub async fn wait_for_closing_turn(&self, index: usize) -> Option<ServingTurn<'_>> {
+        self.serving_pairs[index].wait_for_closing_turn().await
+    }
+
+    /// Makes the requests with open windows on the serving pair `index` execute alone.
+    pub fn suspect_open_windows(&self, index: usize) {
+        drop(self.serving_pairs[index].suspect_all());
     }
 
     /// `has_requests` tells whether the partition has further requests to execute, and `is_blocked` whether one

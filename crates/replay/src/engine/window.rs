@@ -82,45 +82,49 @@ impl WindowPlan {
     }
 }
 
-/// What a route's requests have done after a timer.
+/// What a route's requests have done after a timer, in all partitions on the host.
 #[derive(Default)]
-pub(super) struct RouteTiming {
+pub(crate) struct RouteTiming {
+    /// Only finished executions count.
     request_count: u32,
     max_delay: Duration,
     /// Whether any has had an effect after a timer.
-    pub has_late_work: bool,
+    pub(super) has_late_work: bool,
     /// The timer effects that it has had for no other request's sake: their shapes, and whether they were paired.
     /// The hash of a late statement counts as a paired shape.
-    pub own_shapes: HashSet<(Shape, bool)>,
+    pub(super) own_shapes: HashSet<(Shape, bool)>,
 }
 
 impl RouteTiming {
-    /// Plans the first execution of one of its requests.
-    pub fn plan_window(&mut self, call_window: Duration) -> WindowPlan {
+    pub(super) fn count_request(&mut self) {
         self.request_count = self.request_count.saturating_add(1);
-        if self.request_count <= MEASURED_REQUEST_COUNT {
+    }
+
+    /// Plans the first execution of one of its requests.
+    pub(super) fn plan_window(&self, call_window: Duration) -> WindowPlan {
+        if self.request_count < MEASURED_REQUEST_COUNT {
             return WindowPlan { is_measured: true, ..WindowPlan::create_exact(call_window) };
         }
         self.get_usual_plan(call_window)
     }
 
     /// Whether a request's window may pass on later requests' branches.
-    pub fn may_follow_captures(&self, may_write: bool) -> bool {
-        !self.has_late_work && (!may_write || self.request_count > WHOLE_WINDOW_WRITE_COUNT)
+    pub(super) fn may_follow_captures(&self, may_write: bool) -> bool {
+        !self.has_late_work && (!may_write || self.request_count >= WHOLE_WINDOW_WRITE_COUNT)
     }
 
     /// Records the timer `shapes` and late `statements` of an execution that no other request explains.
-    pub fn add_own_shapes(&mut self, shapes: Vec<(Shape, bool)>, statements: &[u64]) {
+    pub(super) fn add_own_shapes(&mut self, shapes: Vec<(Shape, bool)>, statements: &[u64]) {
         let statements = statements.iter().filter(|_| self.has_late_work).map(|&hash| (hash, true));
         self.own_shapes.extend(shapes.into_iter().chain(statements));
     }
 
-    pub fn get_usual_plan(&self, call_window: Duration) -> WindowPlan {
+    pub(super) fn get_usual_plan(&self, call_window: Duration) -> WindowPlan {
         WindowPlan::create_whole(call_window).cover_delay(self.max_delay)
     }
 
     /// Records that an exact window had an effect of its request with `delay`.
-    pub fn record_delay(&mut self, delay: Duration) {
+    pub(super) fn record_delay(&mut self, delay: Duration) {
         self.max_delay = self.max_delay.max(delay);
     }
 }
