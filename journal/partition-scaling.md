@@ -29,7 +29,11 @@ The signal is the backlog, not the cursor's lag. A partition commits in order, s
 |---|---|
 | The hosts' steal time | It misses a slow disk or a busy neighbor, and says nothing about a worker that keeps up anyway. |
 | Move whichever partition lags most | A partition with one busy session lags anywhere, and would move forever. |
-| **Compare the median time that each worker's partitions need for their backlog** | Chosen. A quarter of the partitions move at a time, and both workers are then measured anew. |
+| **Compare the median time that each worker's partitions need for their backlog** | Chosen. Half of the partitions move at a time, and both workers are then measured anew. |
+
+**Two wrong guesses: a quarter at a time is enough, and a worker can keep its last partition.** With those rules, [the fleet](where-time-goes-fleet.md) made 101 moves in one run, and five workers went from
+eight partitions to one in about a minute. The three that had half of their time stolen then took 50 to 71 s longer than any other worker for that one, partly during the next phase's pauses. The guess was that one partition is fast on any 8 cores. But an execution is a chain of
+wake-ups, and each waits for the hypervisor: it took 1.8 to 2.8 ms there, against 0.7 ms on the median worker. The present rules have not run on a fleet of that size.
 
 ## Reads from a slow leader
 

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import sys
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -138,6 +139,20 @@ class Observer:
             f"the report of run {run}",
         )
 
+    def export_verdicts(self, deployment: str, *options: str) -> list[Any]:
+        """Retries like `read_report`."""
+        command = self.machine.build_command(deployment, "report", "--format=jsonl", *options)
+        deadline = time.time() + REPORT_TIMEOUT_SECONDS
+        while True:
+            try:
+                output = self.machine.run(*command, timeout=REPORT_TIMEOUT_SECONDS)
+                return list(map(json.loads, output.splitlines()))
+            except RuntimeError as error:
+                if time.time() > deadline:
+                    raise
+                print(f"repeating the export: {str(error)[-300:]}", file=sys.stderr)
+                time.sleep(LEDGER_INTERVAL_SECONDS)
+
     def poll_ledger(self, deployment: str) -> list[dict[str, Any]]:
         samples = []
         sleep_until(self.start_time)
@@ -237,9 +252,9 @@ class Observer:
         with ThreadPoolExecutor(1) as pool:
             probes = pool.submit(send_sessions, self.machine.topology.gateways, phase)
             result = self.observe_run(phase) | {"probes": probes.result()}
-        options = [f"--run={result['run']}", "--format=jsonl", f"--route={PROBE_ROUTE}"]
-        lines = self.run_command("echo", "report", *options, "--verdicts-only").splitlines()
-        verdict_counts = Counter(json.loads(line)["session"] for line in lines)
+        options = [f"--run={result['run']}", f"--route={PROBE_ROUTE}"]
+        lines = self.export_verdicts("echo", *options, "--verdicts-only")
+        verdict_counts = Counter(line["session"] for line in lines)
         return result | {"sessions_by_verdict_count": Counter(verdict_counts.values())}
 
     def poll_recovery(self) -> list[dict[str, Any]]:
@@ -344,9 +359,7 @@ class Observer:
 
     def score_checkout_run(self, run: str, truth: Truth) -> dict[str, Any]:
         """Scores the requests that have a verdict. `fleet.check` compares their count."""
-        command = self.machine.build_command("checkout", "report", f"--run={run}", "--format=jsonl")
-        output = self.machine.run(*command, timeout=REPORT_TIMEOUT_SECONDS)
-        lines = list(map(json.loads, output.splitlines()))
+        lines = self.export_verdicts("checkout", f"--run={run}")
         compared_truth = select_truth(truth, {line["headers"]["x-request-id"] for line in lines})
         score = Score()
         misses = score.add_service("checkout", CHECKOUT_REGRESSIONS, compared_truth, lines)

@@ -7,8 +7,6 @@ use shadowtee_cluster::{Assignment, WorkerId};
 
 /// A move costs the start of new sandboxes and the uncommitted work, which a shorter backlog does not repay.
 const MIN_RELIEF_BACKLOG_TIME: Duration = Duration::from_secs(20);
-/// A slow worker loses one in this many of its partitions at a time.
-const RELIEF_DIVISOR: usize = 4;
 
 /// A partition that is not finished.
 pub struct PlacedPartition<'a> {
@@ -71,8 +69,8 @@ pub fn plan_moves<'a>(
 
 /// Returns moves from the workers that are behind to those that are not, each as its source, partition and target.
 ///
-/// A worker is behind if more than half of its partitions are. One partition alone may have a busy session,
-/// which would follow it. A target gets one partition at a time.
+/// A worker is behind if more than half of its partitions are, and then loses half. One partition alone may have a
+/// busy session, which would follow it, so only a worker that `is_slow` loses its last. A target gets one at a time.
 pub fn plan_relief<'a>(
     partitions: &[PlacedPartition<'_>],
     workers: &[&'a WorkerId],
@@ -91,8 +89,9 @@ pub fn plan_relief<'a>(
     measured.sort_by_key(|(median_time, _, own)| (*median_time, own.len()));
     let mut targets = measured.iter().filter(|(_, worker, _)| !is_slow(worker));
     let mut moves = Vec::new();
-    for (median_time, source, own) in measured.iter().rev().filter(|(.., own)| own.len() > 1) {
-        for &(_, assignment) in own.iter().rev().take(own.len().div_ceil(RELIEF_DIVISOR)) {
+    let sources = measured.iter().rev().filter(|(_, worker, own)| own.len() > 1 || is_slow(worker));
+    for (median_time, source, own) in sources {
+        for &(_, assignment) in own.iter().rev().take(own.len().div_ceil(2)) {
             let Some((_, target, _)) = targets.next().filter(|(target_time, ..)| {
                 *median_time >= MIN_RELIEF_BACKLOG_TIME + *target_time * 2
             }) else {
@@ -177,7 +176,7 @@ mod tests {
         let (a, b, c) = (build_worker("a"), build_worker("b"), build_worker("c"));
         let mut partitions = build_partitions(&[&a, &a, &a, &b, &b, &c].map(Some));
         for (name, seconds, expected) in [
-            ("slow worker", [40, 90, 50, 9, 9, 2], vec![(1, "c")]),
+            ("slow worker", [40, 90, 50, 9, 9, 2], vec![(1, "c"), (2, "b")]),
             ("busy session", [0, 900, 0, 0, 0, 0], vec![]),
             ("all are behind", [150, 150, 150, 100, 100, 100], vec![]),
             ("short backlog", [15, 15, 15, 0, 0, 0], vec![]),
@@ -197,6 +196,17 @@ mod tests {
         assert!(plan_relief(&partitions, &[&a, &b, &c], |worker| *worker == c).is_empty());
         partitions[5].backlog_time = None;
         assert!(plan_relief(&partitions, &[&a, &b, &c], |_| false).is_empty());
+    }
+
+    #[test]
+    fn a_worker_that_is_known_to_be_slow_loses_its_last_partition() {
+        let (a, b) = (build_worker("a"), build_worker("b"));
+        let mut partitions = build_partitions(&[Some(&a)]);
+        partitions[0].backlog_time = Some(Duration::from_secs(60));
+        assert_eq!(
+            plan_relief(&partitions, &[&a, &b], |worker| *worker == a),
+            [(&a, partitions[0].assignment, &b)]
+        );
     }
 
     #[test]

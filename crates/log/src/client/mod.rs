@@ -99,7 +99,7 @@ impl LogError {
 /// A client of the whole log. Clones share connections and known leaders.
 ///
 /// Each method follows leader changes and retries until the client's timeout, 10 s by default.
-/// Reads of captures get longer after the leader has been slow.
+/// Reads of captures and verdicts get more time after the leader has been slow.
 /// Every method is idempotent.
 #[derive(Clone)]
 pub struct LogClient {
