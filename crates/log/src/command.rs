@@ -14,7 +14,7 @@ use crate::{ActiveDictionary, ExitReport, PartitionId, RetiredProducers, TimeRan
 /// The first byte of an entry, which continues with a postcard-encoded [`Command`] and a batch.
 /// From version 2, a commit's summary has a version of its own. Version 3 adds splits and tiering,
 /// and an append is followed by [`AppendHeader::last_split_time`]. Version 4 adds the kill switch, and
-/// version 5 [`Management::DividePartitions`].
+/// version 5 [`Management::DividePartitions`] and a second frame for a commit's attachments.
 const ENTRY_VERSION: u8 = 5;
 
 /// A change to a shard. It carries every time and setting that it depends on, so replicas with

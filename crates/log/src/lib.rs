@@ -14,6 +14,7 @@ mod gap;
 mod history;
 mod index;
 mod ledger;
+mod outcomes;
 mod producer;
 mod protocol;
 mod retention;

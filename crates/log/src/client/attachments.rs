@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use shadowtee_capture::{CaptureId, RunId, ShardId, SlotRange, Timestamp};
 
-use super::runs::decode_outcomes;
 use super::{LogClient, LogError};
 use crate::PartitionState;
+use crate::outcomes::decode_outcomes;
 use crate::protocol::{self, CommitPosition};
 
 /// The result of [`AttachmentReader::read_page`].

@@ -1,18 +1,17 @@
 //! Runs: their life cycle, commits and results.
 
 use shadowtee_capture::{
-    CaptureId, Epoch, Fingerprint, FormatError, RecordHeader, RunId, ShardId, SlotTable, Timestamp,
+    CaptureId, Epoch, Fingerprint, RecordHeader, RunId, ShardId, SlotTable, Timestamp,
 };
 use shadowtee_verdict::{RunSummary, Verdict};
 
 use super::{LogClient, LogError};
+use crate::outcomes::{decode_outcomes, encode_outcomes};
 use crate::protocol::{self, EncodedCommit, Management};
 use crate::{
     ActiveFingerprint, Commit, CommitOutcome, PartitionId, PartitionState, RunDrops, ShardHistory,
     TimeRange, VerdictPageToken,
 };
-
-const VERDICT_COMPRESSION_LEVEL: i32 = 1;
 
 /// Some of a run's verdicts, ordered by shard and then by commit.
 #[derive(Clone, Debug)]
@@ -173,7 +172,7 @@ impl LogClient {
             epoch: commit.epoch,
             range: TimeRange { after: commit.previous_cursor, through: commit.cursor },
             verdict_count: commit.verdicts.len() as u64,
-            verdicts: encode_outcomes(commit)?.into(),
+            verdicts: encode_outcomes(&commit.verdicts, &commit.attachments)?.into(),
             summary: commit.summary.clone(),
             drops: commit.drops.clone(),
         };
@@ -243,7 +242,8 @@ impl LogClient {
         }
         let shard_index = page.shard_index.min(shard_count - 1);
         let request = (run, page.entry_index);
-        let response = self.call(ShardId(shard_index), protocol::READ_VERDICTS, request).await?;
+        let response =
+            self.call_read(ShardId(shard_index), protocol::READ_VERDICTS, request).await?;
         let mut verdicts = Vec::new();
         for frame in &response.payloads {
             verdicts.extend(decode_outcomes(frame)?.verdicts);
@@ -298,20 +298,4 @@ impl LogClient {
         }
         Ok(Outcomes { is_complete: captures.is_empty(), ..outcomes })
     }
-}
-
-/// The attachments follow the verdicts in their frame, unless there are none.
-fn encode_outcomes(commit: &Commit) -> Result<Vec<u8>, FormatError> {
-    let mut bytes = postcard::to_stdvec(&commit.verdicts)?;
-    if !commit.attachments.is_empty() {
-        bytes = postcard::to_extend(&commit.attachments, bytes)?;
-    }
-    Ok(zstd::bulk::compress(&bytes, VERDICT_COMPRESSION_LEVEL)?)
-}
-
-pub(super) fn decode_outcomes(frame: &[u8]) -> Result<Outcomes, FormatError> {
-    let bytes = zstd::decode_all(frame)?;
-    let (verdicts, rest) = postcard::take_from_bytes(&bytes)?;
-    let attachments = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
-    Ok(Outcomes { verdicts, attachments, is_complete: true })
 }

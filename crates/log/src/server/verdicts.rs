@@ -12,6 +12,7 @@ use super::shard::Shard;
 use crate::PartitionStatus;
 use crate::command::Command;
 use crate::index::Index;
+use crate::outcomes::remove_verdicts;
 use crate::protocol::{CommitPage, CommitPosition, EncodedCommit};
 use crate::tier::{Catalog, StoredCommit, TierError, run_blocking};
 
@@ -95,7 +96,8 @@ impl Shard {
                 return Ok(page);
             }
             page.header.next_index = found.entry_index() + 1;
-            page.payloads.extend(self.load_commit(found).await?.map(|commit| commit.verdicts));
+            let commit = self.load_commit(found).await?;
+            page.payloads.extend(commit.and_then(|commit| remove_verdicts(commit.verdicts)));
         }
         let partitions = bounds.partitions.iter().map(|it| (it.slots, it.state));
         page.header.partitions = is_last_page.then(|| partitions.collect());
