@@ -348,3 +348,16 @@ async fn only_a_column_that_follows_an_unseen_one_ends_the_log() {
         ALTER TABLE accounts DROP discount; ALTER TABLE accounts ADD discount int DEFAULT 0";
     assert_eq!(count_rows_until_end(&mut followed, redo).await, Some(0));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_ends_without_a_schema_check_when_two_tables_swap_their_names() {
+    let script = "SET ROLE app; CREATE TABLE prices (id int PRIMARY KEY);
+        CREATE TABLE new_prices (id int PRIMARY KEY); INSERT INTO new_prices VALUES (1)";
+    let mut followed = Followed::start(&find_system_programs(), script, KEEP_ALL_POLICY).await;
+    let swap = "ALTER TABLE prices RENAME TO swapped; ALTER TABLE new_prices RENAME TO prices;
+        ALTER TABLE swapped RENAME TO new_prices";
+    followed.production.batch_execute(swap).await.unwrap();
+    // The first batch after the check's interval of 1 s notices it.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(followed.read_through_now().await, None);
+}

@@ -4,15 +4,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shadowtee_database::{DatabaseError, SqlContext};
 use tokio_postgres::{Client, Row, SimpleQueryMessage, Statement};
 
 use super::changes::WriteSummary;
+use super::state::State;
 use crate::error::{Result, SchemaConflict, SnapshotError};
 use crate::schema::{DatabaseSchema, Table};
 
 const VERSIONS_QUERY: &str = include_str!("table_versions.sql");
+/// Finds a relation that has the schema `$2` and the name `$3` of the followed table `$1`, and another OID.
+const REPLACEMENT_QUERY: &str = "SELECT format('%I.%I', nspname, relname) \
+    FROM unnest($1::oid[], $2::name[], $3::name[]) AS followed (oid, nspname, relname) \
+    JOIN pg_namespace USING (nspname) JOIN pg_class USING (relname) \
+    WHERE relnamespace = pg_namespace.oid AND pg_class.oid <> followed.oid LIMIT 1";
+/// The query costs production an index lookup for each table, so it does not precede every batch.
+const REPLACEMENT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A transaction is decoded before it is visible, while it waits for a synchronous standby.
 const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(10);
 const VISIBILITY_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -86,14 +95,15 @@ pub(super) struct VersionChecker {
     /// By OID, as of the last schema check.
     file_nodes: BTreeMap<u32, u32>,
     parent_oids: BTreeSet<u32>,
+    /// The parameters of `REPLACEMENT_QUERY`.
+    table_names: (Vec<u32>, (Vec<String>, Vec<String>)),
+    next_replacement_check: Mutex<Instant>,
 }
 
 impl VersionChecker {
-    pub(super) async fn create(
-        client: Client,
-        versions: &TableVersions,
-        file_nodes: &BTreeMap<u32, u32>,
-    ) -> Result<Self> {
+    pub(super) async fn create(client: Client, state: &State) -> Result<Self> {
+        let State { table_versions: versions, file_nodes, objects, .. } = state;
+        let tables = objects.iter().flat_map(|objects| &objects.tables);
         let settings =
             "SET plan_cache_mode = force_generic_plan; SET jit = off; SET lock_timeout = '1s'";
         let ((), statement) =
@@ -107,11 +117,29 @@ impl VersionChecker {
             expected_versions: versions.clone(),
             file_nodes: file_nodes.clone(),
             parent_oids,
+            table_names: tables.map(|(&oid, table)| (oid, table.name.clone())).unzip(),
+            next_replacement_check: Mutex::new(Instant::now()),
         })
+    }
+
+    /// Fails if another relation has taken a table's name, which changes that name's rows without a row change.
+    async fn check_replacements(&self) -> Result<()> {
+        if Instant::now() < *self.next_replacement_check.lock() {
+            return Ok(());
+        }
+        let (oids, (schemas, names)) = &self.table_names;
+        let row = self.client.query_opt(REPLACEMENT_QUERY, &[oids, schemas, names]).await;
+        if let Some(row) = row.describe_sql("read production's tables")? {
+            let reason = format!("production has replaced {}", row.get::<_, &str>(0));
+            return Err(SnapshotError::SchemaChanged(SchemaConflict::Mismatch(reason)));
+        }
+        *self.next_replacement_check.lock() = Instant::now() + REPLACEMENT_CHECK_INTERVAL;
+        Ok(())
     }
 
     /// Fails if a table of `writes` or a partitioned table has changed, up to a moment after them.
     pub(super) async fn check_writes(&self, writes: &WriteSummary) -> Result<()> {
+        self.check_replacements().await?;
         let oids = self.parent_oids.union(&writes.table_oids);
         let oids: Vec<_> = oids.filter(|oid| self.expected_versions.contains_key(oid)).collect();
         if oids.is_empty() {

@@ -370,9 +370,7 @@ impl DatabaseStream {
         };
         let last_commit = self.applier.applied.last_commit;
         let start = if last_commit.is_some() { confirmed_position } else { position };
-        let version_checker =
-            VersionChecker::create(client, &self.state.table_versions, &self.state.file_nodes)
-                .await?;
+        let version_checker = VersionChecker::create(client, &self.state).await?;
         connection.start_streaming(slot_name, start, false).await?;
         let overlap = Overlap::new(start, position, last_commit);
         let confirmation = Confirmation::new(self.builder.store.clone());
