@@ -231,8 +231,11 @@ async fn a_draft_ignores_an_applications_prefix_and_keeps_no_province_or_later_p
         INSERT INTO delivery_gizmo VALUES (1, 'NativeDeliveryGizmo');
         INSERT INTO tixbase_condition VALUES (1, 'lupus')";
     let (policy, kept_fields) = draft_from_requests(schema, &[]).await;
-    let expected = "admission event_id id key kind slug status tax_value user_id value";
+    let expected = "admission event_id id key kind slug status tax_value user_id";
     assert_eq!(kept_fields.join(" "), expected, "{policy}");
+    // A setting can be a password, so it is masked. Once somebody keeps it, only words are stored.
+    let policy = policy
+        .replace("[decision.value]\naction = \"tokenize\"", "[decision.value]\naction = \"keep\"");
     let masker = Masker::new(&Key::from_bytes([7; 32]), &Policy::parse(&policy).unwrap());
     let text_type = ColumnType::Text { max_length: None };
     let mut masker =
