@@ -29,7 +29,7 @@ pub use crate::fetched_rows::FetchedRows;
 pub use crate::history::{ChangeHistory, Coverage};
 pub use crate::holds::HistoryHold;
 pub use crate::server::{ServerStatistics, StateServer};
-pub use crate::shared::check_branch_support;
+pub use crate::shared::{MAX_SLOT_COUNT, check_branch_support};
 pub use crate::spec::{
     BranchCommits, BranchSpec, ChangeLogOpener, GeneratedKey, StateServerSpec, UnlikelyRows,
     intersect_states,

@@ -47,6 +47,11 @@ pub(super) struct ExecutorPool {
 }
 
 impl ExecutorPool {
+    /// Returns the most serving, repetition, confirmation and session pairs that a pool has together.
+    pub fn count_max_pairs(executor_count: usize) -> usize {
+        executor_count + (executor_count + 1) + CONFIRMATION_PAIR_COUNT + 1
+    }
+
     /// Starts the serving pairs at `time`, and compares what the sides do as they start.
     pub async fn start(
         context: &Rc<RunContext>,

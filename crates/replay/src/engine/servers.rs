@@ -1,15 +1,23 @@
-//! The state servers that a worker's partitions share: one for each image of a PostgreSQL cluster.
+//! The state servers that a worker's partitions share: for each image of a PostgreSQL cluster, as many as their
+//! branches need.
 
 use std::any::Any;
 use std::sync::{Arc, Weak};
 
 use shadowtee_capture::Timestamp;
 use shadowtee_cluster::Generation;
-use shadowtee_state::{ChangeLogOpener, HistoryHold, StateError, StateServer, StateServerSpec};
-use tokio::sync::{Mutex, OnceCell};
+use shadowtee_state::{
+    ChangeLogOpener, HistoryHold, MAX_SLOT_COUNT, StateError, StateServer, StateServerSpec,
+};
+use tokio::sync::{Mutex, OnceCell, OwnedSemaphorePermit, Semaphore};
 
+use super::fallback::StateSource;
+use super::pool::ExecutorPool;
 use crate::context::RunContext;
 use crate::instance::store::{PostgresqlImage, StoreImage};
+
+/// The other branches of a server are for ended executors whose backends still run.
+const RESERVABLE_BRANCH_COUNT: usize = MAX_SLOT_COUNT * 7 / 8;
 
 struct Entry {
     image: Arc<dyn StoreImage>,
@@ -17,16 +25,19 @@ struct Entry {
     is_fixed: bool,
     /// With the reason if the server has no branches.
     server: OnceCell<(StateServer, Option<String>)>,
+    /// One permit for each branch that no lease has reserved.
+    free_branches: Arc<Semaphore>,
 }
 
 #[derive(Default)]
 pub(crate) struct StateServers(Mutex<Vec<Weak<Entry>>>);
 
-/// Keeps a server running, and its states from some time on.
+/// Keeps a server running, its states from some time on, and a branch for each pair of one pool.
 pub(super) struct ServerLease {
     pub server: StateServer,
     pub hold: HistoryHold,
     entry: Arc<Entry>,
+    _branches: OwnedSemaphorePermit,
 }
 
 impl ServerLease {
@@ -38,26 +49,34 @@ impl ServerLease {
 
 impl StateServers {
     /// Returns a server for `image` that has the states from `time` on, or `None` if that is the image of
-    /// another kind of store. A partition that trails the others gets a server of its own.
+    /// another kind of store. A partition gets a further server if it trails the others, or if they may need all branches.
     pub(super) async fn lease_server(
         &self,
         context: &RunContext,
         generation: &Generation,
         image: &Arc<dyn StoreImage>,
-        is_fixed: bool,
+        StateSource { is_fixed, is_private }: StateSource,
         time: Timestamp,
     ) -> Result<Option<ServerLease>, StateError> {
         let Some(database) = (&**image as &dyn Any).downcast_ref::<PostgresqlImage>() else {
             return Ok(None);
         };
+        let pair_count = ExecutorPool::count_max_pairs(context.run.spec.replay.executor_count);
+        let branch_count = if is_private { 0 } else { pair_count.min(RESERVABLE_BRANCH_COUNT) };
         let mut rejected = Vec::new();
         loop {
             let entry = self.find_or_add_entry(image, is_fixed, &rejected).await;
+            let Ok(_branches) =
+                entry.free_branches.clone().try_acquire_many_owned(branch_count as u32)
+            else {
+                rejected.push(entry);
+                continue;
+            };
             let start = || start_server(context, generation, database, is_fixed);
             let server = entry.server.get_or_try_init(start).await?.0.clone();
             if let Some(hold) = server.check_health().ok().and_then(|()| server.hold_history(time))
             {
-                return Ok(Some(ServerLease { server, hold, entry }));
+                return Ok(Some(ServerLease { server, hold, entry, _branches }));
             }
             rejected.push(entry);
         }
@@ -77,7 +96,12 @@ impl StateServers {
                 && !rejected.iter().any(|it| Arc::ptr_eq(it, entry))
         });
         found.unwrap_or_else(|| {
-            let entry = Arc::new(Entry { image: image.clone(), is_fixed, server: OnceCell::new() });
+            let entry = Arc::new(Entry {
+                image: image.clone(),
+                is_fixed,
+                server: OnceCell::new(),
+                free_branches: Arc::new(Semaphore::new(RESERVABLE_BRANCH_COUNT)),
+            });
             entries.push(Arc::downgrade(&entry));
             entry
         })

@@ -29,7 +29,7 @@ use crate::error::Result;
 use crate::{State, StateError};
 
 /// How many executors one server can have.
-const MAX_SLOT_COUNT: usize = 256;
+pub const MAX_SLOT_COUNT: usize = 256;
 
 pub(crate) struct SharedServer {
     extension: Arc<Extension>,
