@@ -46,6 +46,13 @@ pub(crate) fn remove_verdicts(frames: Bytes) -> Option<Bytes> {
     (!is_empty).then(|| [&NO_VERDICTS_FRAME, &frames[size..]].concat().into())
 }
 
+/// Whether `frames` has neither a verdict nor an attachment. Its content is then the one byte of an empty list.
+pub(crate) fn is_empty(frames: &[u8]) -> bool {
+    let (first, second) = frames.split_at(find_frame_compressed_size(frames).unwrap_or(0));
+    let get_size = |frame| get_frame_content_size(frame).ok().flatten().unwrap_or(0);
+    get_size(first) + get_size(second) <= 1
+}
+
 #[cfg(test)]
 mod tests {
     use shadowtee_capture::ProducerId;
@@ -56,6 +63,7 @@ mod tests {
     fn the_leader_sends_only_the_frame_of_the_attachments() {
         let attachments = vec![(CaptureId::new(ProducerId([7; 8]), 1), vec![1, 2, 3])];
         let frames = encode_outcomes(&[], &attachments).unwrap();
+        assert!(!is_empty(&frames));
         let attachment_frame = &frames[NO_VERDICTS_FRAME.len()..];
         // These verdicts cannot be decoded, so they must not arrive.
         let verdict_frame = zstd::bulk::compress(&[0xff; 99], COMPRESSION_LEVEL).unwrap();
@@ -69,6 +77,7 @@ mod tests {
 
         let frames = encode_outcomes(&[], &[]).unwrap();
         assert!(decode_outcomes(&frames).unwrap().attachments.is_empty());
+        assert!(is_empty(&frames) && is_empty(&NO_VERDICTS_FRAME) && is_empty(&[]));
         assert_eq!(remove_verdicts(frames.into()), None);
     }
 }

@@ -311,10 +311,9 @@ pub(crate) struct EncodedCommit {
 }
 
 impl EncodedCommit {
-    /// Whether it has a verdict or an attachment. Otherwise its frame has only the one byte of an empty list.
+    /// Whether it has a verdict or an attachment.
     pub fn has_outcomes(&self) -> bool {
-        let size = zstd::zstd_safe::get_frame_content_size(&self.verdicts);
-        self.verdict_count > 0 || matches!(size, Ok(Some(2..)))
+        self.verdict_count > 0 || !crate::outcomes::is_empty(&self.verdicts)
     }
 }
 

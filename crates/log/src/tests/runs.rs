@@ -1,7 +1,8 @@
-use shadowtee_capture::{DropReason, Epoch, ShardId, SlotRange, Timestamp};
+use shadowtee_capture::{CaptureId, DropReason, Epoch, ShardId, SlotRange, Timestamp};
 
 use super::replica::*;
-use crate::protocol::Management;
+use crate::outcomes::encode_outcomes;
+use crate::protocol::{EncodedCommit, Management};
 use crate::state::Applied;
 use crate::{CommitOutcome, RunLedger, sum_ledgers};
 
@@ -97,4 +98,18 @@ fn a_delayed_open_does_not_revive_a_deleted_run() {
     assert_eq!(open_run(&mut replica, START), Applied::Done);
     let applied = replica.commit(build_commit(1, START, times[9], 10));
     assert_eq!(applied, Applied::Commit(CommitOutcome::UnknownPartition));
+}
+
+#[test]
+fn a_commit_without_verdicts_is_indexed_only_if_it_has_an_attachment() {
+    let (mut replica, times) = create_run();
+    let attachments = [(CaptureId::new(PRODUCER, 0), vec![1])];
+    for attachment_count in [0, 1] {
+        let verdicts = encode_outcomes(&[], &attachments[..attachment_count]).unwrap().into();
+        let cursors = [START, times[0], times[1]];
+        let commit = build_commit(1, cursors[attachment_count], cursors[attachment_count + 1], 0);
+        replica.commit(EncodedCommit { verdicts, ..commit });
+        let commits = replica.index.find_commits(Some(PARTITION.run), 0, 10).unwrap();
+        assert_eq!(commits.len(), attachment_count);
+    }
 }
