@@ -46,6 +46,7 @@ impl ExecutorPair {
             let plan = WindowPlan::create_exact(settings.call_window);
             let effects = Box::pin(candidate.run_timers(side.end_time, plan)).await?;
             side.end_time = side.end_time + settings.call_window;
+            side.keys.append(candidate.keys.take_activity(&candidate.instance)?);
             let new_effects = effects.into_iter().filter(|it| shapes.insert(compute_shape(it)));
             side.observation.effects.extend(new_effects);
             if !has_open_write(candidate) {
