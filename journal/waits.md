@@ -33,6 +33,7 @@ under the zero ID, which earlier releases fail to decrypt and ignore.
 - A reader that starts late has missed notices. Each names the newest request of the earlier ones, and counts only once that is committed.
 - A write continues at once only if a further execution can replace its differences. An update cannot: with `SET owner = $1 WHERE owner IS NULL`, the right execution writes nothing, and the wrong value would stay.
 - Such a write still counts as undecided until it is checked, so the checks of one partition run in order.
+- A read that differs lets its session continue before its rounds, so a later difference can be decided first. It would then count as the first cause, so differences are still concluded in their session's order.
 - The first search of a route holds a lock, for which an earlier request may wait. It is released before a wait for earlier requests.
 - Held verdicts can fill a partition's memory while the request that they wait for has not started. The oldest request is therefore exempt from that limit.
 - Notices above 1 MiB are not sent, and the partitions then wait for commits as before.

@@ -15,6 +15,7 @@ use super::keys::SessionKeys;
 use super::notices::EarlyResult;
 use super::own_identifiers::DerivedValues;
 use super::patch::{Patch, Position, RowId, get_change, identify_row};
+use super::pending::PendingRequests;
 use super::pool::Processes;
 use super::shared_rows::SharedRows;
 use super::words::list_request_texts;
@@ -68,6 +69,8 @@ pub(crate) struct SessionMemory {
     /// Indexed by side. The writes that production's rows do not represent.
     writes: [Patch; 2],
     has_inexpressible_write: bool,
+    /// Its executed requests whose differences have not got their causes yet. A copy shares them.
+    pub(super) unconcluded: PendingRequests,
     /// What it has written to Redis.
     pub(super) keys: SessionKeys,
     /// The identifiers that the sides generated and that production's rows do not replace.
