@@ -13,6 +13,8 @@ that wrote them. Each partition knew its own. With two partitions, these scripts
 | `replay/sum_of_new_column_is_mismatch.py` | False mismatches | 12 matches |
 | `replay/new_column_hides_regression.py` | The regression was `state`, and the gate passed | The gate fails |
 
+[Waits](waits.md) has since replaced the rules for waiting that are described here.
+
 ## Options
 
 Only the first and the last were built. The others were rejected by reasoning, without measurements.
