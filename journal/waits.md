@@ -37,3 +37,16 @@ under the zero ID, which earlier releases fail to decrypt and ignore.
 - The first search of a route holds a lock, for which an earlier request may wait. It is released before a wait for earlier requests.
 - Held verdicts can fill a partition's memory while the request that they wait for has not started. The oldest request is therefore exempt from that limit.
 - Notices above 1 MiB are not sent, and the partitions then wait for commits as before.
+
+## Measurements
+
+Each is one run of a development build on 4 cores, at a load average of 90 to 190. The cores were full, so the rates say little.
+
+| `orders`, 4,709 requests, 4 partitions | Before | With held verdicts |
+|---|---|---|
+| Seconds that sessions waited for earlier requests, added up | 9,839 | 591 |
+| Executions for shared rows | 2,176 | 2,166 |
+| Verdicts/s | 89 | 89 |
+
+That run preceded the fix of the log's index, and the check of every match. `delivery` with two partitions and the unchanged candidate then had 724 verdicts after 330 s, all correct, and spent about 316
+executions on repeated sessions, against 1,209 first executions. The gain on idle cores is not measured here.
