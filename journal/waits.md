@@ -50,3 +50,5 @@ Each is one run of a development build on 4 cores, at a load average of 90 to 19
 
 That run preceded the fix of the log's index, and the check of every match. `delivery` with two partitions and the unchanged candidate then had 724 verdicts after 330 s, all correct, and spent about 316
 executions on repeated sessions, against 1,209 first executions. The gain on idle cores is not measured here.
+
+Together with the branches' reports of fetched rows, `orders` had 4,709 correct verdicts of 4,709 at 110/s. Sessions then waited 63 s for earlier requests, and shared rows cost 239 executions.
