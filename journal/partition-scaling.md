@@ -35,6 +35,12 @@ The signal is the backlog, not the cursor's lag. A partition commits in order, s
 eight partitions to one in about a minute. The three that had half of their time stolen then took 50 to 71 s longer than any other worker for that one, partly during the next phase's pauses. The guess was that one partition is fast on any 8 cores. But an execution is a chain of
 wake-ups, and each waits for the hypervisor: it took 1.8 to 2.8 ms there, against 0.7 ms on the median worker. The present rules have not run on a fleet of that size.
 
+**A third wrong guess: a move costs about 20 s.** In the checkout's live run on 24 workers, seven partitions moved when its traffic had ended. One of them had settled nothing 74 s later, and the whole run
+committed nothing for over a minute, since verdicts wait for other partitions' shared rows. Its target had 41% steal time: while all partitions wait for one another, a small backlog says little about a host. From the code, a moved partition also reads
+up to 15 minutes of the run's attachments, and one that trails its new worker's others starts a state server of its own. How the 74 s divide was not measured.
+So **a run with a database moves no partition for speed**, and FLEET-1 stays open for it. That needs a move that starts the new owner before it fences the old one.
+A worker must now also trail the median worker, and not only its target.
+
 ## Reads from a slow leader
 
 | Option | Why not |

@@ -20,7 +20,7 @@ pub struct PlacedPartition<'a> {
     /// Whether its run has an end that another partition has reached. It is not moved for balance then,
     /// since it would lose its executions without a verdict, and all that it has measured.
     pub is_run_ending: bool,
-    /// How long its backlog would take at its current rate. `None` until that is measured.
+    /// How long its backlog would take at its current rate. `None` until that is measured, or if it must not move for speed.
     pub backlog_time: Option<Duration>,
 }
 
@@ -87,13 +87,16 @@ pub fn plan_relief<'a>(
         Some((median_time, worker, own))
     }));
     measured.sort_by_key(|(median_time, _, own)| (*median_time, own.len()));
+    // If most workers are behind, the cause is not a host.
+    let typical_time =
+        measured.get(measured.len().saturating_sub(1) / 2).map_or(Duration::ZERO, |it| it.0);
     let mut targets = measured.iter().filter(|(_, worker, _)| !is_slow(worker));
     let mut moves = Vec::new();
     let sources = measured.iter().rev().filter(|(_, worker, own)| own.len() > 1 || is_slow(worker));
     for (median_time, source, own) in sources {
         for &(_, assignment) in own.iter().rev().take(own.len().div_ceil(2)) {
             let Some((_, target, _)) = targets.next().filter(|(target_time, ..)| {
-                *median_time >= MIN_RELIEF_BACKLOG_TIME + *target_time * 2
+                *median_time >= MIN_RELIEF_BACKLOG_TIME + typical_time.max(*target_time) * 2
             }) else {
                 return moves;
             };
@@ -181,7 +184,8 @@ mod tests {
             ("all are behind", [150, 150, 150, 100, 100, 100], vec![]),
             ("short backlog", [15, 15, 15, 0, 0, 0], vec![]),
             ("only partition", [0, 0, 0, 0, 0, 900], vec![]),
-            ("one target", [40, 40, 41, 90, 80, 0], vec![(3, "c")]),
+            ("most are behind", [40, 40, 41, 90, 80, 0], vec![]),
+            ("far behind", [40, 40, 41, 190, 180, 0], vec![(3, "c")]),
         ] {
             for (partition, seconds) in partitions.iter_mut().zip(seconds) {
                 partition.backlog_time = Some(Duration::from_secs(seconds));
@@ -193,9 +197,11 @@ mod tests {
                 expected.iter().map(|&(index, target)| (partitions[index].assignment, target));
             assert_eq!(Vec::from_iter(actual), Vec::from_iter(expected), "{name}");
         }
-        assert!(plan_relief(&partitions, &[&a, &b, &c], |worker| *worker == c).is_empty());
+        // Neither a slow worker nor an unmeasured one is a target.
+        let expected = [(&b, partitions[3].assignment, &a)];
+        assert_eq!(plan_relief(&partitions, &[&a, &b, &c], |worker| *worker == c), expected);
         partitions[5].backlog_time = None;
-        assert!(plan_relief(&partitions, &[&a, &b, &c], |_| false).is_empty());
+        assert_eq!(plan_relief(&partitions, &[&a, &b, &c], |_| false), expected);
     }
 
     #[test]

@@ -205,7 +205,10 @@ impl Controller {
                         registry.get_settled_count(owner, assignment).is_some()
                     }),
                     is_run_ending: ending_runs.contains(&assignment.run),
-                    backlog_time: load.get_load(assignment).map(|it| it.estimate_backlog_time()),
+                    // With a database, a move costs more than it gains: see `journal/partition-scaling.md`.
+                    backlog_time: (load.get_load(assignment))
+                        .filter(|_| state.runs[&assignment.run].spec.database.is_none())
+                        .map(|it| it.estimate_backlog_time()),
                 })
                 .collect();
             let workers = registry.list_available_workers(now);
