@@ -17,3 +17,4 @@
 - **Test:** `a_gateway_with_clients_outlives_a_failed_start_of_up` in `crates/shadowtee/tests/cli/cluster.rs`, and
   `log_crash_during_snapshot_stops_gateway.py` and `agent_crash_after_upgrade_stops_gateway.py` in
   `tests/cases/gateway`.
+  `setup_trial_stops_gateway.py` there covers the trial.
