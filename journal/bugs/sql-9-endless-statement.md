@@ -5,7 +5,8 @@
   230 s.
 - **Cause:** The worker restarted the service, but PostgreSQL notices a closed connection only when it reads or writes.
   The backend kept its branch busy.
-- **Fix:** A state server has `client_connection_check_interval = 1s`.
+- **Fix:** A state server has `client_connection_check_interval = 1s`. So has a private database of PostgreSQL 14 or
+  later, where the run had ended, but with 3 backends still busy.
 - **Rejected:** Ending the busy backends after a restart: the new process may already have connections, and after a
   crash the worker cannot tell them from the old ones. Cancelling at each reset: that would fail a correct job's slow
   statement.

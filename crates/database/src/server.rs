@@ -254,6 +254,10 @@ fn describe_server(
         let certificate = sandbox.issue_database_certificate()?;
         files.push(GeneratedFile::new(CERTIFICATE_PATH, certificate.certificate_pem));
         files.push(GeneratedFile::new(KEY_PATH, certificate.key_pem));
+        // A service's restart must end its statements. Earlier releases lack this setting.
+        if spec.programs.major_version >= 14 {
+            set("client_connection_check_interval", "1s");
+        }
         // Logical decoding omits notifications.
         set("trace_notify", "on");
         set("log_min_messages", "debug1");
