@@ -12,3 +12,6 @@
 - **Cost:** One more start of a pair, if the starts differ. An extra write of a start is missed if a periodic job of
   both sides writes the same columns or key template.
 - **Test:** `tests/cases/background/job_during_slow_start_fails_gate.py`, which then passed 23 of 23 runs.
+- **Second cause:** Once a start's Redis writes were compared, the script failed 1 of 12 runs, and 4 of 4 with delays
+  that put two runs into each start of the control. The two equal keys of one process counted as separate samples, which
+  made the key a choice from a small set. Equal differences now count once.

@@ -1,5 +1,6 @@
 //! Compares and learns from effects that belong to no request: those of a start or of a background job.
 
+use foldhash::HashSet;
 use shadowtee_capture::{RowOperation, Timestamp};
 
 use crate::channel::Calls;
@@ -33,6 +34,13 @@ impl Comparator {
         let [left, right] = effects.map(|effects| effects.iter().flat_map(Effect::as_rows));
         pair.compare_writes(effects[0], effects[1]);
         pair.compare_rows(left, right);
+        // A process that repeats its own random value would make that look like a choice from a small set.
+        let mut seen_terms = HashSet::default();
+        pair.findings.deviations.retain(|deviation| {
+            let terms = deviation.terms.iter().map(|it| [it.reference.clone(), it.actual.clone()]);
+            deviation.terms.is_empty()
+                || seen_terms.insert((deviation.field.clone(), Vec::from_iter(terms)))
+        });
         scope.learn_variations(&pair.findings.deviations, Inputs::Equal, learns_any_value);
         !pair.findings.deviations.is_empty()
     }
