@@ -22,6 +22,7 @@ pub use crate::build::{ClusterClock, FingerprintReader, SnapshotBuilder, list_so
 pub use crate::error::{SchemaConflict, SnapshotError};
 pub use shadowtee_database::quote_identifier;
 
+pub use crate::follower::has_earlier_follower;
 pub use crate::follower::preconditions::{list_follow_problems, list_server_problems};
 pub use crate::follower::slot::{drop_slot, has_slot};
 pub use crate::follower::slot_records::drop_former_slots;

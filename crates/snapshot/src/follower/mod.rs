@@ -33,7 +33,7 @@ use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::cut::{ClusterCopy, copy_clusters};
 pub(crate) use self::replica::{Replica, adopt_slots};
-use self::state::State;
+use self::state::{STATE_FORMAT_VERSION, State};
 use self::stream::{DatabaseStream, SourceTables};
 use crate::build::Target;
 use crate::error::{Result, SnapshotError};
@@ -168,6 +168,13 @@ impl Follower {
         drop((streams, target));
         run_blocking(move || drop(storage)).await;
     }
+}
+
+/// Whether `store` has a stopped follower whose state has the format of an earlier release.
+pub fn has_earlier_follower(store: &SnapshotStore) -> bool {
+    let directories = store.list_follower_directories().unwrap_or_default();
+    let mut states = directories.iter().filter_map(|directory| State::read_first(directory));
+    states.any(|state| state.format_version < STATE_FORMAT_VERSION)
 }
 
 /// Deletes the rows of each follower that an earlier process has left in `store`, unless it can be resumed and

@@ -91,6 +91,11 @@ impl Generator {
         self.servers.iter().any(FollowedServer::has_diverged_at_start)
     }
 
+    /// Whether production's schema has yet to be compared with a follower that an earlier process has saved.
+    pub fn has_unverified_follower(&self) -> bool {
+        self.servers.iter().flat_map(|server| &server.follower).any(Follower::is_unverified)
+    }
+
     /// Returns why a follower, whose change log continues, has got no changes for some time.
     pub fn describe_stall(&self) -> Option<String> {
         self.servers.iter().flat_map(|server| &server.follower).find_map(Follower::describe_stall)

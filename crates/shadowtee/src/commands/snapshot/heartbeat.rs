@@ -22,6 +22,7 @@ pub enum ProblemKind {
     Scheduling,
     Divergence,
     Stall,
+    Upgrade,
     ChangeLogUpload,
     SnapshotUpload,
     FormerSlot,

@@ -153,6 +153,9 @@ impl Scheduler<'_> {
             format!("the change log waits for production's changes, and production retains its WAL: {cause}")
         });
         problems.set_problem(ProblemKind::Stall, problem);
+        if !self.generator.has_unverified_follower() {
+            problems.set_problem(ProblemKind::Upgrade, None);
+        }
     }
 
     async fn cut_generation(&mut self, progress: &Progress) -> anyhow::Result<()> {

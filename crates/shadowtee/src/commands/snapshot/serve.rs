@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use shadowtee_config::DatabaseConfig;
 use shadowtee_database::{ChangeLogUploader, SnapshotStore, SnapshotUploader};
 use shadowtee_rpc::{Role, Server, Transport};
-use shadowtee_snapshot::{Generator, SnapshotBuilder, SnapshotError, Standby, drop_former_slots};
+use shadowtee_snapshot::{
+    Generator, SnapshotBuilder, SnapshotError, Standby, drop_former_slots, has_earlier_follower,
+};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
@@ -58,6 +60,10 @@ pub async fn serve_snapshots(admin: &Admin, heartbeats: &Heartbeats) -> anyhow::
         let assignment = Box::pin(wait_for_assignment(admin, &store, heartbeats, &mut standby));
         let Some(epoch) = stop.run_until_cancelled(assignment).await else { return Ok(()) };
         tracing::info!("this snapshot node is active, with epoch {epoch}");
+        if has_earlier_follower(&store) {
+            let problem = "checking whether the change log of the earlier release can continue";
+            heartbeats.problems.set_problem(ProblemKind::Upgrade, Some(problem.into()));
+        }
         let mut store = store.clone();
         let uploader = ChangeLogUploader::attach(&mut store, &admin.log, epoch);
         let term = Term { admin, store, heartbeats, has_started_cut: Cell::default() };
