@@ -58,6 +58,8 @@ else:
     scheduler = BackgroundScheduler(timezone="UTC")
     scheduler.add_job(send_receipts, "interval", seconds=1)
     scheduler.start()
+    # A start that takes longer than `call_window` must not hide the poller either.
+    if os.environ.get("SHADOWTEE_SANDBOX"): time.sleep(6)
 http.server.ThreadingHTTPServer(("127.0.0.1", int(os.environ["PORT"])), Handler).serve_forever()
 """
 GROUP_COUNT, UNDISCOUNTED_GROUP_COUNT = 9, 3
