@@ -15,6 +15,9 @@ The rule is now that a value is stored only if a listed decision keeps it, or it
 | Keep nothing for a table's name, and let the trial find what is needed | The trial sees only repeatable requests. On Vendure, a first version tokenized the names of a shipping calculator's arguments by mistake. The trial reported 28 of 28, and then all 16 `SetShipping` requests of 231 were inconclusive (92.6% correct). |
 | **A known name, values too short to be personal, and a decision** | Chosen. A number is below 1,000, since a PIN has four digits. |
 
+With the chosen rules, Vendure's unedited draft has 24 decisions, and 231 of 232 requests were correct (99.6%), with no false verdict and no planted value stored. The miss is the administrator's login. These are single runs of a
+development build on three cores, at a load average above 100. pretix was not run.
+
 A setting's `value` is masked even then, because a password can be a dictionary word.
 
 ## Types
