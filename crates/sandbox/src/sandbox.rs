@@ -178,8 +178,8 @@ impl Sandbox {
         self.get_timer_clock().map(VirtualClock::read_timers).unwrap_or_default()
     }
 
-    /// Keeps the timers that `is_deferred` selects from firing, until the next call of this method, of
-    /// [`Self::freeze_time`] or of [`Self::resume_time`]. A wait can still end with an event.
+    /// Keeps the timers that `is_deferred` selects from firing, until the next call of this method or of
+    /// [`Self::resume_time`]. A wait can still end with an event.
     pub fn defer_timers(&self, is_deferred: impl Fn(&RecurringTimer) -> bool) {
         if let Some(clock) = self.get_timer_clock() {
             clock.defer_timers(is_deferred);

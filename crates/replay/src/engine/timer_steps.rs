@@ -1,12 +1,14 @@
 //! Chooses the steps of virtual time within one window. It does no I/O.
 //!
-//! Timers fire in the order of their deadlines, with two exceptions, which `journal/timer-steps.md` explains:
+//! Timers fire in the order of their deadlines, with these exceptions, which `journal/timer-steps.md` explains:
 //!
 //! - The timer of a poller that has nothing to do is deferred until something changes, and any poller's
 //!   last one until the window's end.
+//! - A quiet window is that of a request without late work. It skips the pollers of jobs, which would only do other
+//!   requests' work, and does not wait for the other pollers to find nothing.
 //! - Beyond a budget of steps, a jump lets recurring timers fire late, by a fraction of the elapsed time.
 //!
-//! Both kinds of timer still fire before any later timer that is not recurring, such as a timeout.
+//! All these timers still fire before any later timer that is not recurring, such as a timeout.
 
 use std::time::Duration;
 
@@ -22,8 +24,14 @@ const JUMP_DIVISOR: u32 = 8;
 /// Late timers fire this long before the next one that is not recurring.
 const ORDER_MARGIN: Duration = Duration::from_millis(1);
 
-/// The periods of the pollers that have had an effect without a visible cause, as one that counts its wake-ups has.
-type ActivePeriods = HashSet<Duration>;
+/// What the windows have shown about pollers, which are known by their periods.
+#[derive(Default)]
+pub(crate) struct PollerPeriods {
+    /// Those that have had an effect without a visible cause, as one that counts its wake-ups has.
+    active: HashSet<Duration>,
+    /// Those that have had any effect.
+    jobs: HashSet<Duration>,
+}
 
 /// What the next step may do.
 #[derive(Clone, Copy)]
@@ -53,6 +61,8 @@ pub(super) struct StepPlanner {
     step_count: u32,
     /// The periods of the idle pollers that the last step has fired, if it has fired nothing else.
     fired_periods: Vec<Duration>,
+    /// The period of all timers that the last step has fired, if they have the same.
+    sole_period: Option<Duration>,
     /// Whether the last step has fired one of them late.
     has_fired_late: bool,
     pub has_jumped: bool,
@@ -66,17 +76,42 @@ impl StepPlanner {
             changed_at: now,
             step_count: 0,
             fired_periods: Vec::new(),
+            sole_period: None,
             has_fired_late: false,
             has_jumped: false,
         }
     }
 
     /// Records that the last step has had an effect. Returns whether that may be a deferred timer's, and so late.
-    pub fn record_effect(&mut self, now: Duration, active_periods: &mut ActivePeriods) -> bool {
+    pub fn record_effect(&mut self, now: Duration, periods: &mut PollerPeriods) -> bool {
         let is_late = self.has_fired_late;
-        active_periods.extend(&self.fired_periods);
+        // A poller's first wake-up may have found the branch's own rows.
+        periods.active.extend(self.fired_periods.iter().filter(|_| !self.changed_at.is_zero()));
+        periods.jobs.extend(self.sole_period);
         self.record_change(now);
         is_late
+    }
+
+    /// Lets a quiet window defer the pollers before their first wake-up.
+    pub fn assume_idle_pollers(&mut self) {
+        self.changed_at = Duration::ZERO;
+    }
+
+    /// Removes the timers that a quiet window skips from `timers`, and returns them. None is skipped once it is
+    /// `max_delay` late.
+    pub fn take_job_timers(
+        &self,
+        timers: &mut TimerSnapshot,
+        periods: &PollerPeriods,
+        max_delay: Duration,
+    ) -> Vec<RecurringTimer> {
+        let now = timers.now;
+        let is_skipped = |timer: &mut RecurringTimer| {
+            let period = self.get_poll_period(timer, now, Duration::ZERO);
+            period.is_some_and(|it| periods.jobs.contains(&it) && !periods.active.contains(&it))
+                && now.saturating_sub(timer.due_at) < max_delay
+        };
+        timers.recurring_timers.extract_if(.., is_skipped).collect()
     }
 
     /// Makes every poller run again before it is deferred.
@@ -100,13 +135,13 @@ impl StepPlanner {
         &mut self,
         timers: &TimerSnapshot,
         limits: StepLimits,
-        active_periods: &ActivePeriods,
+        periods: &PollerPeriods,
     ) -> Option<Step> {
         let (now, end) = (timers.now, timers.now + limits.remaining_time);
         let (mut pollers, mut others): (Vec<RecurringTimer>, Vec<_>) =
             timers.recurring_timers.iter().partition(|timer| {
                 let period = self.get_poll_period(timer, now, self.changed_at);
-                period.is_some_and(|it| !active_periods.contains(&it))
+                period.is_some_and(|it| !periods.active.contains(&it))
             });
         let may_align = limits.aligns_pollers && timers.single_due_at.is_none_or(|it| it > end);
         let mut aligned_timers = Vec::new();
@@ -151,8 +186,13 @@ impl StepPlanner {
         let fired = Vec::from_iter(pollers.extract_if(.., is_fired));
         self.has_fired_late = fired.iter().any(|timer| timer.due_at < time);
         self.fired_periods = fired.iter().filter_map(|timer| timer.period).collect();
+        let due_timers = fired.iter().chain(others.iter().filter(|timer| timer.due_at <= time));
+        let mut due_periods = due_timers.map(|timer| timer.period);
+        self.sole_period =
+            due_periods.next().flatten().filter(|&first| due_periods.all(|it| it == Some(first)));
         if timers.single_due_at.is_some_and(|due_at| due_at <= time) {
             self.record_change(time);
+            self.sole_period = None;
         }
         if others.iter().any(|timer| timer.due_at <= time) {
             (self.fired_periods, self.has_fired_late) = Default::default();
@@ -175,7 +215,7 @@ mod tests {
         timers: TimerSnapshot,
         single_times: Vec<Duration>,
         planner: StepPlanner,
-        active_periods: ActivePeriods,
+        periods: PollerPeriods,
         limits: StepLimits,
     }
 
@@ -194,7 +234,7 @@ mod tests {
                 timers: TimerSnapshot { now: START, single_due_at: None, recurring_timers },
                 single_times: single_times.collect(),
                 planner: StepPlanner::new(START, WINDOW),
-                active_periods: ActivePeriods::default(),
+                periods: PollerPeriods::default(),
                 limits: StepLimits {
                     remaining_time: WINDOW,
                     may_defer: true,
@@ -212,7 +252,7 @@ mod tests {
         fn run_step(&mut self, end: Duration) -> Option<u128> {
             self.timers.single_due_at = self.single_times.iter().min().copied();
             self.limits.remaining_time = START + end - self.timers.now;
-            let step = self.planner.choose_step(&self.timers, self.limits, &self.active_periods)?;
+            let step = self.planner.choose_step(&self.timers, self.limits, &self.periods)?;
             self.timers.now += step.duration;
             let now = self.timers.now;
             self.single_times.retain(|&time| time > now);
@@ -243,8 +283,8 @@ mod tests {
         let mut simulation = Simulation::new(&[(500, false), (700, false)], &[]);
         let times = [(); 3].map(|()| simulation.run_step(WINDOW).unwrap());
         assert_eq!(times, [500, 700, 5000]);
-        assert!(simulation.planner.record_effect(START + WINDOW, &mut simulation.active_periods));
-        assert_eq!(simulation.active_periods, HashSet::from_iter([Duration::from_millis(500)]));
+        assert!(simulation.planner.record_effect(START + WINDOW, &mut simulation.periods));
+        assert_eq!(simulation.periods.active, HashSet::from_iter([Duration::from_millis(500)]));
         let times = simulation.run_until(Duration::from_millis(6500));
         assert_eq!(times, [5000, 5500, 5700, 6000, 6500, 6500]);
     }
@@ -252,9 +292,25 @@ mod tests {
     #[test]
     fn the_last_wake_up_of_a_busy_poller_moves_to_the_end() {
         let mut simulation = Simulation::new(&[(1400, false), (1500, true)], &[]);
-        simulation.active_periods.insert(Duration::from_millis(1400));
+        simulation.periods.active.insert(Duration::from_millis(1400));
         simulation.limits.aligns_pollers = true;
         assert_eq!(simulation.run_until(WINDOW), [1400, 1500, 2800, 3000, 4500, 5000]);
+    }
+
+    #[test]
+    fn a_quiet_window_fires_each_poller_once_and_skips_a_job_for_a_limited_time() {
+        let mut simulation = Simulation::new(&[(200, false), (1000, false)], &[]);
+        simulation.planner.assume_idle_pollers();
+        assert_eq!(simulation.run_step(WINDOW), Some(5000));
+        let Simulation { planner, periods, timers, .. } = &mut simulation;
+        planner.record_effect(timers.now, periods);
+        assert!(periods.active.is_empty());
+        for (delay_ms, expected_count) in [(0, 1), (2499, 1), (2500, 0)] {
+            let now = timers.now + Duration::from_millis(200 + delay_ms);
+            let mut timers = TimerSnapshot { now, ..timers.clone() };
+            let skipped = planner.take_job_timers(&mut timers, periods, WINDOW / 2);
+            assert_eq!(skipped.len(), expected_count, "{delay_ms} ms late");
+        }
     }
 
     #[test]

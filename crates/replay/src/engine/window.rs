@@ -27,6 +27,8 @@ pub(super) struct WindowPlan {
     pub gap: Option<Duration>,
     /// Whether even the timers of idle pollers fire on time, which shows the pollers that are not really idle.
     pub is_measured: bool,
+    /// Whether its request is not expected to have late work, so that the pollers of jobs need not run.
+    pub is_quiet: bool,
     /// Whether no request has preceded it, so that it shows the service's pollers.
     pub is_after_start: bool,
     /// Whether the clocks run in real time until the response, so that a reported duration varies.
@@ -47,6 +49,7 @@ impl WindowPlan {
             exact_time: Duration::ZERO,
             gap: None,
             is_measured: false,
+            is_quiet: false,
             is_after_start: false,
             has_running_clock: false,
             has_forward_clock: false,
@@ -119,7 +122,13 @@ impl RouteTiming {
         self.own_shapes.extend(shapes.into_iter().chain(statements));
     }
 
-    pub(super) fn get_usual_plan(&self, call_window: Duration) -> WindowPlan {
+    /// Plans an execution of one of its requests on a spare pair.
+    pub(super) fn plan_repetition(&self, call_window: Duration) -> WindowPlan {
+        let is_quiet = self.request_count > 0 && !self.has_late_work;
+        WindowPlan { is_quiet, ..self.get_usual_plan(call_window) }
+    }
+
+    fn get_usual_plan(&self, call_window: Duration) -> WindowPlan {
         WindowPlan::create_whole(call_window).cover_delay(self.max_delay)
     }
 

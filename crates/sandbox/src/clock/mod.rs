@@ -160,7 +160,6 @@ impl VirtualClock {
             }
         });
         self.timers.list_items().iter().for_each(|timers| timers.count_freeze());
-        self.defer_timers(|_| false);
         self.fire_due_timers();
     }
 

@@ -77,6 +77,7 @@ impl<'a> RaceCheck<'a> {
         });
         let window = WindowPlan {
             exact_time: older.window.exact_time.max(newer.window.exact_time),
+            is_quiet: older.window.is_quiet && newer.window.is_quiet,
             ..newer.window
         };
         Self {
