@@ -29,7 +29,9 @@ struct ClassCounts {
 pub(crate) struct RaceCounts {
     classes: HashMap<Class, ClassCounts>,
     request_count: u64,
-    /// The checks of two routes, weighted by their trials.
+    /// How many of the initial checks of two routes there have been.
+    initial_count: u64,
+    /// The further such checks, and those that their trials count as.
     mixed_count: u64,
 }
 
@@ -40,12 +42,18 @@ pub(crate) struct RaceCounts {
 pub(super) struct CheckCounter {
     shared: Arc<Mutex<RaceCounts>>,
     own_check_counts: HashMap<Class, u32>,
+    own_initial_count: u64,
     own_mixed_count: u64,
 }
 
 impl CheckCounter {
     pub fn new(shared: Arc<Mutex<RaceCounts>>) -> Self {
-        Self { shared, own_check_counts: HashMap::default(), own_mixed_count: 0 }
+        Self {
+            shared,
+            own_check_counts: HashMap::default(),
+            own_initial_count: 0,
+            own_mixed_count: 0,
+        }
     }
 
     pub fn count_request(&self) {
@@ -54,20 +62,24 @@ impl CheckCounter {
 
     /// Returns the index of the check if this pair of `class` gets one.
     pub fn count_pair(&mut self, class: Class) -> Option<u32> {
-        let RaceCounts { classes, request_count, mixed_count } = &mut *self.shared.lock();
+        let RaceCounts { classes, request_count, initial_count, mixed_count } =
+            &mut *self.shared.lock();
         if classes.len() == MAX_CLASS_COUNT && !classes.contains_key(&class) {
             return None;
         }
         let (counts, is_mixed) = (classes.entry(class).or_default(), class.0[0] != class.0[1]);
         counts.pair_count += 1;
-        let max_mixed_count = INITIAL_MIXED_COUNT + *request_count / REQUESTS_PER_MIXED_CHECK;
+        let is_initial = is_mixed && *initial_count < INITIAL_MIXED_COUNT;
+        let is_further = is_mixed && !is_initial;
         if counts.pair_count < GROWTH_FACTOR.saturating_pow(counts.check_count)
-            || (is_mixed && *mixed_count >= max_mixed_count)
+            || (is_further && *mixed_count >= *request_count / REQUESTS_PER_MIXED_CHECK)
         {
             return None;
         }
-        *mixed_count += u64::from(is_mixed);
-        self.own_mixed_count += u64::from(is_mixed);
+        *initial_count += u64::from(is_initial);
+        self.own_initial_count += u64::from(is_initial);
+        *mixed_count += u64::from(is_further);
+        self.own_mixed_count += u64::from(is_further);
         *self.own_check_counts.entry(class).or_default() += 1;
         counts.check_count += 1;
         Some(counts.check_count - 1)
@@ -75,23 +87,21 @@ impl CheckCounter {
 
     /// Delays the next checks of two routes if one has had many trials.
     pub fn count_mixed_trials(&mut self, trial_count: u64) {
-        let mut shared = self.shared.lock();
-        if shared.mixed_count >= INITIAL_MIXED_COUNT {
-            let count = trial_count.saturating_sub(1) / TRIALS_PER_MIXED_CHECK;
-            shared.mixed_count += count;
-            self.own_mixed_count += count;
-        }
+        let count = trial_count.saturating_sub(1) / TRIALS_PER_MIXED_CHECK;
+        self.shared.lock().mixed_count += count;
+        self.own_mixed_count += count;
     }
 
     /// Makes the checks so far count for good.
     pub fn keep_counts(&mut self) {
-        (self.own_check_counts, self.own_mixed_count) = Default::default();
+        (self.own_check_counts, self.own_initial_count, self.own_mixed_count) = Default::default();
     }
 }
 
 impl Drop for CheckCounter {
     fn drop(&mut self) {
         let mut shared = self.shared.lock();
+        shared.initial_count -= self.own_initial_count;
         shared.mixed_count -= self.own_mixed_count;
         for (class, count) in &self.own_check_counts {
             shared.classes.entry(*class).and_modify(|counts| counts.check_count -= count);
