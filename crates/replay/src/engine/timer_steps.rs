@@ -168,8 +168,8 @@ impl StepPlanner {
         };
         self.has_jumped |= jump_time > time.max(now);
         time = time.max(jump_time);
-        // A poller's thread may hide a job, so it also runs at growing intervals.
-        let max_deferral = self.call_window.max(now - self.changed_at);
+        // A poller's thread may hide a job, or be a heartbeat that a supervisor awaits, so it runs in each call window.
+        let max_deferral = self.call_window;
         let release = first_poller.map(|it| (it, limit.min(it.due_at + max_deferral).max(now)));
         let release = release.filter(|(poller, at)| poller.due_at <= *at && *at < time);
         if let Some((_, release_time)) = release {
@@ -332,7 +332,9 @@ mod tests {
     #[test]
     fn a_long_window_has_a_bounded_number_of_steps() {
         let hour = Duration::from_hours(1);
-        assert!(Simulation::new(&[(100, false)], &[]).run_until(hour).len() < 20);
+        let times = Simulation::new(&[(100, false)], &[]).run_until(hour);
+        assert!(times.len() <= 720, "{times:?}");
+        assert!(times.array_windows().all(|[time, next]| next - time <= 5100), "{times:?}");
         let single_times_ms = Vec::from_iter((100..3_600_000).step_by(100));
         assert!(Simulation::new(&[], &single_times_ms).run_until(hour).len() < 1100);
     }
