@@ -10,14 +10,55 @@ An empty cell means that no test shows what is open.
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | L1, in part | Without the VMClock generation counter, a restored node that is still running, or that meets a running stale replica, votes with an old disk. The counter was tested with a file, on no hypervisor. Two lost disks and `--trust-disk` can lose entries too. |  |
+| RUNBOOK-4, in part | `teardown` on a former snapshot host drops a slot that is not in use if the log nodes do not answer. That ends the change log. Run it only on the last active host. Without the log, it takes the cluster for stopped. |  |
+| RUNBOOK-10, in part | A restore of the log loses production's states between the backup and the next generation, if only a former snapshot node had them. `status` reports that. A node that crashed before the restore does not upload its longer copy before it takes over. |  |
+| UPGRADE-1 | A failover between snapshot nodes of 19d0f66c and of this release can continue the change log at the wrong record, after a transaction above 1 MiB. Stop all snapshot nodes together to upgrade. Followers count records, and the two releases split a transaction differently. Read from the code. |  |
 
 ## A regression can match
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
+| ENGINE-3 | A background thread that dies, such as an outbox worker, passes the gate although it sends nothing more. `remove_unrepeated_effects` (`replay/src/engine/jobs.rs`) drops a job's one-sided effects without counting them. | `engine/dead_queue_worker_passes_gate.py` |
+| ENGINE-10 | A candidate that stores a random value in place of the client's, such as an idempotency key, can match. After 1,024 draws, `is_known_as_random` (`diff/src/profile/invariants.rs`) accepts any value of the field. | `engine/ignored_idempotency_key_matches.py` |
+| ENGINE-11 | A candidate that replaces a stored choice with a random one can match. `is_conforming` (`diff/src/profile/noise.rs`) admits a learned set also for a request whose control is constant. | `engine/ignored_stored_choice_matches.py` |
+| ENGINE-7 | An intermittent wrong value matches if its text also has a random code. `list_unexplained` (`diff/src/decision.rs`) excuses a whole field for one noisy term. | `engine/leak_beside_random_code_matches.py` |
+| ENGINE-16 | An intermittent wrong value matches once an outdated cache has made the control vary in that field. `has_varied` (`diff/src/reexecution.rs`) is never cleared. | `engine/stale_control_cache_disables_field.py` |
+| ENGINE-15 | A wrong value from the process's memory matches if another writer commits during the request. `search_state` (`replay/src/engine/request.rs`) discards the serving pair's execution. | `engine/retried_request_hides_leak.py` |
+| ENGINE-14 | A job's wrong value matches if a route has noise in the same field. `record_variation` (`diff/src/profile/mod.rs`) shares each route's noise with jobs. | `engine/noise_of_route_excuses_wrong_job.py` |
+| ENGINE-13 | A Redis cache that serves another session's value to a few requests makes them `state`, and the gate passes. `check_unequal_keys` (`replay/src/engine/request/shared_keys.rs`) turns the difference into an inconclusive verdict. | `engine/stale_redis_cache_passes_gate.py` |
+| LOAD-9 | Mismatches become `nondeterministic` if the request uses a Redis key with about 100 writes/s. `SideLog::add_version` (`replay/src/engine/keys/mod.rs`) keeps 32 versions, and evicts the one that the confirmation needs. | `load/hot_redis_key_hides_regression.py` |
+| RUNBOOK-9 | `run start --mismatches-of` reports an unfixed difference as `gone` if it needs another session's write. Replay the whole range. `fetch_selection` omits the writers' sessions, and `is_replayed` (`report/src/baseline.rs`) still counts the request. | `runbook/mismatches_of_reports_unfixed_bug_as_gone.py` |
+| ADOPT-6 | A wrong value inside a compressed, encrypted or hashed column matches, and so do the session's reads of it. A noisy column is in no patch (`learn_own_identifiers`). | `adoption/wrong_value_in_compressed_row_matches.py` |
+| SQL-21 | The same holds for a value that `pgp_sym_encrypt` encrypts. `list_differing_columns` leaves noise out of the patch. |  |
+| ADOPT-8 | A cookie with a wrong signature matches, because the next request gets production's cookie. `create_storage_test` (`own_identifiers.rs`) takes the side's cookie for a stored identifier. | `adoption/cookie_with_wrong_signature_matches.py` |
+| SQL-13 | Rows that are inserted in the wrong order match, and so does a read with `ORDER BY id`. `map_keys` (`diff/src/channel/rows/mod.rs`) pairs serial keys in any order, so no patch results. | `sql/reversed_inserts_match.py` |
+| FAULT-18 | Of two overlapping inserts, one can run on the other's state, so its wrong write matches and its session does not see it. Inferred: `StateSearch::new` (`replay/src/engine/search.rs`) assigns both the same commit. | `faults/overlapping_inserts_share_one_commit.py` |
+| FAULT-4 | A new generation loses the candidate's values that other sessions wrote before it. That gives false matches and false mismatches. `start` (`replay/src/engine/difference_feed.rs`) imports nothing from before the generation. | `faults/new_generation_loses_shared_values.py` |
+| FAULT-16 | A session that moves to a generation without a change log, as after a new table without a key, loses its patch. `restore_session` (`replay/src/engine/restoration.rs`) reads the patch only with a change log. | `faults/copied_generation_loses_patch.py` |
+| FAULT-3 | A worker's restart after the change log has ended loses a session's patch. `restore_session` leaves `stored_from` unset, so `fetch_attachments` skips the earlier differences. | `faults/failover_after_log_end_loses_patch.py` |
+| LOAD-2, in part | A write that took over 14 s gets `state` right after its partition has moved, or above about 550 transactions/s. One that took over 5 minutes always does. States are kept for `request_timeout` only up to 8,192 transactions. |  |
+| LOAD-7, in part | A request with many transactions can run on a state that has one of its own commits, if that commit shares no rare value with it. A regression in that write then matches. The search finds a skipped commit only by a rare value. |  |
+| LOAD-1, in part | A transaction above 32 MiB, or above 1 MiB in a change log of an earlier release, is several states. Its request can run on a part of its own writes, and get a false verdict. Cut a generation after upgrading. The change log splits such a transaction into records. |  |
+| RUNBOOK-2, in part | If production drops a unique index or a unique column, or a required column of an empty table whose type has no placeholder, requests can use that table's snapshot until the next generation. The earlier generation keeps the constraint and refuses the change, so the table is stale. |  |
+| RUNBOOK-7, in part | A table that one transaction creates, fills, drops and creates again keeps the first table's rows in the shadow. No comparison of the schema sees the first table. |  |
+| CHANGES-3, in part | For about a second after a rename has replaced a table, a request can run on the former table's rows. A rename has no row change, and the follower looks for one once a second. |  |
+| LIMIT-1 | A candidate's stale cache in memory can match if the request that would have filled it belongs to another partition. Each partition has its own processes. `replay/outdated_cache_in_response_matches.py` uses one session, and so does not show it. |  |
+| PROTOCOL-14, in part | After a jump, two timers of one event loop that are less than an eighth of their delay apart can fire together. That can hide a difference, or cause one. A window with over 32 steps jumps, and its verdict is not always repeated in an exact one. |  |
+| PROTOCOL-1, in part | A scheduler on the wall clock is awaited only if it polls a table on a shared branch. Its job then sees a time that is 5 s later for each closely preceding write. Only branches report the tables that a poller reads, and each extended window advances the wall clock. |  |
+| PROTOCOL-8, in part | A consumer can miss the first entry of a Redis stream that does not exist yet in the request's state. That entry's ID comes from the clock, which can have gone back. |  |
+| ENGINE-5, in part | A time may be wrong by `clock_tolerance`, 60 s by default, in the effects of a job or a start, in a round in real time, in a window that was extended for a job, and across rounds of a random path. Those comparisons have no exact virtual duration. |  |
+| ENGINE-9 | The race check never pairs requests that compete for one row if only one of them wrote it and their bodies differ, as in a claim of the last item. `RaceSample::new` (`replay/src/engine/races/sample.rs`) relates requests only by written rows and equal bodies. | `engine/contested_claim_race_passes_gate.py` |
+| LIMIT-2 | A race in work after the response is not found. That work overlaps the next request in the serial orders too. |  |
+| SPLIT-1 | With a random choice between two providers or page variants, 2 of 80 regressions were `nondeterministic` in one run. Unknown. The script passed with the two-stage engine. | `comparison/random_split.py`, which fails now and then and is not listed |
+| PROTOCOL-16, in part | An omitted `MAXLEN` of `XADD` matches, and so does an omitted `EXPIRE`, `PERSIST` or `SET XX` that would have changed nothing on a key that exists afterwards. Those commands leave no net change, and are not reported by name. |  |
+| SQL-1, in part | `txid_current()` and the WAL functions succeed on a replica address, and `SHOW in_hot_standby` says `off`. The state server is a primary, and its extension refuses only statements and transaction modes. |  |
+| SQL-14, in part | A migration that changes a replica identity needs no waiver. The shadow database sets every replica identity to `FULL`. |  |
+| ENGINE-1, in part | A transaction that only the candidate leaves open fails the gate, but its request is `unverified_rows` instead of a mismatch. Uncommitted rows are not read. |  |
+| LIMIT-3 | An execution lacks the Redis writes of an earlier request that is still queued behind its own session. Keys are shared in the order of execution. |  |
+| LIMIT-4 | SMTP credentials and the parameters of `MAIL` and `RCPT` are not compared. The sink does not record them. |  |
 | CLOCKED-9, in part | A rare wrong value in an added column can match if only a range, a join or a sum selects its row, and its table has over 16 shared rows. Only a sample of matches gets the newest 1,024. |  |
 | SERIAL-2 | A reference to the wrong new row matches if only some rounds have it, because the control varies in that field with the sequence. | `an_intermittent_wrong_reference_to_a_sequences_keys_does_not_match` |
-| TIMELINE-1, in part | Exact windows and jumps (`replay/src/engine/timeline.rs`) move the monotonic clock ahead of the captures and empty a short-lived cache, so a regression that needs one shows only between them. `shadowtee test` and `shadowtee replay` use only exact windows. |  |
+| TIMELINE-1, in part | Exact and whole windows (`replay/src/engine/timeline.rs`) move the monotonic clock ahead of the captures and empty a short-lived cache, so a regression that needs one shows only between them. `shadowtee test` and `shadowtee replay` use only exact windows. |  |
 | TIMELINE-2, in part | A late write that both sides make and production did not is found only for a row that the request refers to. |  |
 | TIMELINE-6, in part | Another writer's update is claimed as the control's counterpart. `is_contradicted` (`replay/src/engine/commits.rs`) refuses that for words, booleans, nulls and numbers of up to 9 digits in kept columns, but not for times, free text or masked columns. |  |
 | TIMELINE-7, in part | A late statement that finds no row on a later request's branch is checked only at its 1st, 16th, 256th unexplained execution and so on, and never if a poller uses the same statement. | `background/late_statement_without_effect_hides_later_ones.py` |
@@ -30,9 +71,8 @@ An empty cell means that no test shows what is open.
 | M6 | A tokenized input cannot select its real branch, so a regression there matches. A search by a tokenized prefix is `state`, not `masking`. The sign-off lists untested inputs, and needs no acknowledgement, since the demo's own version would then fail against itself. | `comparison/masked_order_and_prefix.py` |
 | RELAY-6, in part | Calls below 10 ms and two-way streams get no delay, so a timeout that is too short for them matches. |  |
 | AUDIT-6, in part | After a change that the migrated schema refuses, as for a rename or a `CHECK`, the requests that use its table run on the snapshot, and all requests if the migration adds a trigger. A regression in a read that needs production's later rows can then match, as it can without a change log, where other sessions' inserts, counters and times are not shared. |  |
-| AUDIT-5, in part | A reader with a fallback for `NULL` in an added column waits for other partitions only after one wrong value has been a mismatch on its route (`RowDependence::may_depend`). A rare wrong value that is read before its writer's commit can match. | `replay/rare_wrong_new_column_of_other_partition_matches.py` |
 | RACE-1, in part | The race check samples pairs in one partition. On a route with under 243 pairs, a race without a timer, call, statement or Redis write in its window must occur in a fifth of simultaneous overlaps. |  |
-| RACE-2 | A failover loses the pending race checks, so a race passes the gate on a route without two further requests ([the options](race-check.md#pending-checks-at-a-failover)). | `failover/failover_loses_race_check.py` |
+| RACE-2 | A failover or a partition's division loses the pending race checks, so a race passes the gate on a route without two further requests ([the options](race-check.md#pending-checks-at-a-failover)). | `failover/failover_loses_race_check.py` |
 | M10, in part | A choice that is fixed for less than about a fifth of the requests can be missed. That share is estimated from the threshold, not measured. Requests before a finding stay matches. |  |
 | VALUE-2, in part | A code from too few values that is not padded with zeros shows only after 22 repeats. |  |
 | REVIEW-12 = M9 = VALUE-1, in part | A wrong constant between random parts of varying length can match once the field's noise is known. | `a_wrong_constant_between_parts_of_varying_length_is_found_without_sampling` |
@@ -54,14 +94,19 @@ An empty cell means that no test shows what is open.
 | S2, in part | A cleared boolean that is sent only when true shows its value by its presence, unless it is a redacted `flag`. That type does not cover multipart forms, and drafts do not give it to JSON columns. | `a_boolean_that_json_omits_if_false_is_stored_alike_for_both_values` |
 | S3, in part | The detectors do not find names, addresses or bare numbers in a kept field without a type, nor a single name in a `label`. | `a_name_in_a_kept_field_is_tokenized` |
 | S4, in part | Names, numbers and passwords outside connection strings and URLs are copied with the schema. Tokens there would cause false mismatches and violate checks. | `a_literal_in_the_schema_is_masked` |
-| S6, in part | Not hidden: a secret in a mount, a printed fragment from the middle of a value, and an argument of common words or up to 5 digits. |  |
+| S6, in part | Not hidden: a secret in a mount, a printed fragment from the middle of a value, and an argument of common words or up to 5 digits in all. |  |
 | MASK-4, in part | `setup` takes a customer's subdomain for a provider's if it is an English word, and a customer's own domain if no sampled request or row has its URL. |  |
 | ROUTE-3, in part | A draft keeps a secret in a path that no tokenized unique column has, if it has up to 4 digits, falls into a primary key's range, or is named like an ID. |  |
-| DRAFT-1 | The type `word` keeps a password that is a dictionary word, if a setting that the sample lacked has one. |  |
+| DRAFT-1, in part | A setting that a person or the trial keeps has the type `word`, which admits a password that is a dictionary word. A `value` in a catalog's JSON is kept, in a decision, if it has common words and numbers. |  |
 | S7 | Deterministic, format-preserving tokens of short values can be guessed. Drafts redact only small special-category domains. | `no_short_value_is_its_own_token` |
 | S8, in part | Certificates never expire, and are revoked only by replacing the authority. The chart's workers are `Unconfined` by default. | `a_certificate_expires` |
 | CONNECT-25, in part | With a `sample_ratio` between 0 and 1, the calls of a request without the session cookie precede the cookie that decides, so they are saved. | `a_request_that_creates_an_unsampled_session_has_no_calls_copied` |
 | REVIEW-6, in part | So are those of a request whose offer of h2c, TLS or HTTP is then accepted. | `a_request_whose_offer_of_tls_is_accepted_has_no_calls_copied` |
+| PUBLIC-4, in part | A card number is stored in a field whose sampled IDs have 14 to 16 digits, if its decision is kept. The type `id` turns off the detector of cards. |  |
+| PUBLIC-9, in part | A typed field admits a name of two common words in lower case, such as `bill long`. It cannot be told from a label. |  |
+| PUBLIC-12, in part | A verdict can show a value of `environment` with under 8 characters, or a secret from a mount. Only longer values of `environment` are replaced. |  |
+| ADOPT-9, in part | A draft keeps the slugs of a table that looks like a catalog, if all sampled names are dictionary words. They are listed in a decision. Such a table cannot be told from a catalog. |  |
+| LIMIT-10 | Somebody with a test file who guesses a word that the control printed can recognize its token. A test must find the tokens without the key ([the options](draft-evidence.md)). |  |
 
 ## Effects on production
 
@@ -72,15 +117,28 @@ An empty cell means that no test shows what is open.
 | E5, in part | Unannounced trailers after an HTTP/2 body with a length reach HTTP/1.1 only in a response to a client that sent `TE: trailers`. | `unannounced_trailers_reach_any_http1_client` |
 | E1 | The recorder's hop adds 2.2 to 2.8 ms to p99 with 1 MB bodies, about as much as a hop through Envoy or nginx. |  |
 | E3 | In the promise check on one machine, user requests have taken over 1 s. Overload is inferred. |  |
+| FLEET-7 | One of 300 gateways had 5,538 user errors in [the fleet's burst](where-time-goes-fleet.md#failed-checks). Its host had no idle time. No run without mirroring shows whether the tee or the agent caused them. |  |
 | E4 | Single rounds with the Envoy module added over 1 ms. The cause is unknown. |  |
+| GATEWAY-3, in part | A sandbox can lock `/dev/null` and five other device files of its host. They are the host's inodes. |  |
+| GATEWAY-8, in part | The proxy closes an HTTP/2 connection after 100 empty DATA frames that end no stream. h2 has that limit, and no option for it. Read from the code. |  |
 
 ## Order, and a session's own writes
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
+| FAULT-1 | A write that is in flight when the change log ends can be lost or doubled. `wait_for_states` (`replay/src/engine/production.rs`) ignores whether the log has that commit. It has the symptom of HISTORY-1. | `faults/write_in_flight_at_log_end.py` |
+| FAULT-13 | A late write is lost if the change log ends during its call window. `wait_for_states` waits only for the response's time. | `faults/late_write_at_log_end_is_lost.py` |
+| FAULT-8 | A session sees a write twice if its worker restarts while the change log is stalled. `repeat` (`replay/src/engine/request/repetition.rs`) does not call `resume_following`. |  |
+| ADOPT-2 | A session loses a signed row that it wrote, so every logged-in request with Django's database sessions is inconclusive. Put that table in `empty_tables`. `list_random_columns` (`own_identifiers.rs`) leaves it out of the patch, and production's tokenized row replaces it. | `adoption/signed_session_row_is_lost.py` |
+| ADOPT-11 | A session that logs in and gets an undeclared cookie of the form `ID.SIGNATURE` is not authenticated afterwards. Inferred: `learn_own_identifiers` combines production's ID with the side's signature. |  |
+| DEFERRED-1 | If another session's late row changes what an `INSERT` writes to an added column, the session's requests that ran meanwhile have seen the first execution's values. That route's writes wait from then on. The session continues before its verdict's check of shared rows, and its later requests are not executed again ([the design](waits.md)). |  |
+| LOAD-8, in part | A session with a request whose differences exceed 32 MiB is `state` after it has moved. Such differences are not logged. |  |
+| LIMIT-7 | A session is `state` after 4,096 patched rows or a `TRUNCATE`, and a large object lasts for one execution. A patch is bounded, and holds only rows. |  |
+| LIMIT-8 | A failover, or the division of a live run's partition, loses the shared values that are older than 15 minutes. A new partition imports only that much of the log's differences. |  |
+| LIMIT-9 | An intact session that begins within `idle_timeout` after a purged range is dropped as `overlay_lost`. Nothing shows that it had no earlier request. |  |
 | REPEAT-1, in part | Once a repeated session has needed the rows of its requests older than 15 s, because the service remembers their keys, all of the partition's repeated sessions have such rows twice. A candidate that alone counts them can then get a mismatch. |  |
 | LOGEND-1 | A row with a serial key that a session inserts after the change log has ended has no known key in the next generation (`is_keyed` in `replay/src/engine/differences.rs`). The candidate's own values in it are lost, as are its later ones, and the rest of the session is `state`. In the promise check, a response with such a key was `state` too, which no script reproduces. | `failover/ended_change_log_loses_patch.py` |
-| HISTORY-1 | The full fault test with `--snapshot-method follow` (seed 1, 9743391d, 20 shared cores) had 350 violations of P4 among 836,985 verdicts. Both sides lacked a matched update of their session that was about 1 s old, or had the write of a dropped copy without production's later ones. None of the verdicts was wrong. The cause is unknown; a guess is a session that spans the end of a change log. | The fault test |
+| HISTORY-1 | The full fault test with `--snapshot-method follow` (seed 1, 9743391d, 20 shared cores) had 350 violations of P4 among 836,985 verdicts. Both sides lacked a matched update of their session that was about 1 s old, or had the write of a dropped copy without production's later ones. None of the verdicts was wrong. FAULT-1 has the same symptom, and is the inferred cause. | The fault test |
 | B3 | Timestamps of two hosts are ordered only within their clock errors, which grow under overload. | `requests_of_two_hosts_are_ordered_despite_asymmetric_delays` |
 | B4, in part | A session with a rotated cookie has a gap after a sole gateway's restart, after more than 8 rotations behind several gateways, and if its login was not copied (`sample_ratio` below 1 samples each cookie separately). The UI's session page and `capture export --session` show one cookie's requests. |  |
 
@@ -88,8 +146,42 @@ An empty cell means that no test shows what is open.
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
+| ADOPT-10 | A token such as `ID:SECRET`, with a stored key and a random part, is a mismatch of production's own version. Inferred: `describes` (`diff/src/profile/format.rs`) learns the whole token's format, and tests it on the part after the mapped key. | `adoption/token_with_stored_key_mismatches_own_version.py` |
+| ADOPT-1 | A digest of a random value from an earlier request, such as the session's cookie, is a mismatch of production's own version. Add an `ignore` rule. Inferred: a confirmation does not repeat the request that drew the value. | `adoption/digest_of_own_cookie_mismatches_own_version.py` |
+| ADOPT-7 | A candidate that newly checks a token's constant prefix is blamed, because masking has changed the prefix. Inferred: `decide_verdict` (`diff/src/decision.rs`) suspects masking only if the control deviates. | `adoption/format_check_of_token_is_mismatch.py` |
+| ENGINE-12 | Later pages mismatch if the candidate has another format of cursor, despite a `generated` rule. `learn_identifiers` (`diff/src/identifier/learn.rs`) maps a value only if the control differs from production. | `engine/generated_cursor_is_not_rewritten.py` |
+| ENGINE-20 | Another order of inserts is a mismatch if the response pads the keys with zeros. `is_mapped` (`diff/src/pair.rs`) knows one spelling of a key. | `engine/formatted_key_is_not_mapped.py` |
+| LOAD-5 | Another order of inserts is a mismatch above 16 parent rows. `Row::list_features` (`diff/src/channel/rows/similarity.rs`) hashes foreign keys before they are mapped. | `load/reordered_inserts_mismatch_above_16_rows.py` |
+| ENGINE-4 | A write that production's own version makes for a random 1% of requests is `not_reproduced`. `decide_after_clean_round` (`diff/src/decision.rs`) draws the control only about 15 times. | `engine/sampled_write_fails_own_version.py` |
+| PROTOCOL-13 | Redis keys with a random prefix make production's own version fail the gate. Declare those keys in the policy. `derive_template` keeps the text before `_` as a constant. | `protocols/redis_random_key_fails_own_version.py` |
+| TOKEN-2 | A periodic Redis cleanup that finds nothing made 3 of 60 requests `not_reproduced` in one run. Unknown. It had been fixed, and came back with the branch engine. | `stores/redis_idle_cleanup_fails_own_version.py`, which fails now and then and is not listed |
+| SQL-3 | The rows of a history or counter trigger that a migration adds appear twice in later reads. The applier fires the trigger, and `list_differences` also patches its rows. | `sql/added_trigger_is_applied_twice.py` |
+| SQL-4 | With an added deferred trigger, earlier states show later commits' effects. In `execute_subtransactions` (`database/src/writer/executor.rs`), it fires under the whole batch's transaction ID. | `sql/deferred_trigger_corrupts_states.py` |
+| SQL-15 | An added `ON DELETE CASCADE` or `DEFAULT now()` does not apply correctly to other writers' changes. The applier has the replica role and its own clock (`session.sql`). | `sql/applier_ignores_added_cascade_and_clock.py` |
+| SQL-20 | Two sessions draw the same value for an added unique column with a sequence. `record_differences` (`replay/src/engine/request/session_rows.rs`) shares a sequence's offset only for primary keys. | `sql/sessions_draw_equal_sequence_values.py` |
+| SQL-8 | A value in an added column is lost if its row has no primary key, or if that key changes. `identify_row` (`replay/src/engine/patch.rs`) keeps the row's former identity. | `sql/added_column_is_lost_with_row_identity.py` |
+| SQL-16 | A session loses its value of an added `GENERATED ALWAYS` identity column, and a swap in an added unique column gives `state`. `is_assignable` and `apply_patch` (`database/src/writer/patch.rs`) cannot write either. | `sql/patch_omits_identity_and_unique_swap.py` |
+| FAULT-10 | If a migration draws random keys, a session's patch refers to other keys after a restart or on another worker. Inferred: each state server runs the migration itself, and `restore_session` applies the patch unchanged. | `faults/restart_redraws_migrated_keys.py` |
+| SQL-2 | An accepted extra insert before the usual one replaces production's row in later reads. `translate_row` leaves production's key on the extra row. | `sql/extra_row_replaces_production_row.py` |
+| ENGINE-19 | An integer column that is an enum gets a value that nobody wrote, if the candidate's value differs and production changes it later. `compute_increment` (`replay/src/engine/patch/row.rs`) treats every integer as a counter. | `engine/integer_enum_is_patched_as_counter.py` |
+| FAULT-2 | A retry after production's own 500 can be a mismatch. `record_differences` keeps half of the failed request's transaction. | `faults/retry_after_production_failure_mismatches.py` |
+| FAULT-6 | Old writes can be applied in the wrong order, after a worker's restart or in an idle partition. `find_position` (`replay/src/engine/differences.rs`) reverses them. | `faults/restored_patch_reorders_writes.py` |
+| FAULT-9 | After a worker's restart, a repeated request can see its own write. `create_for_repetition` (`replay/src/engine/session.rs`) keeps the whole patch. | `faults/repeated_request_sees_its_own_write.py` |
+| FAULT-11 | After a lost slot, a session that moves to the new generation reverts a shared value. In `restore_differences`, the session that moves last wins. | `faults/moved_session_reverts_shared_value.py` |
+| FAULT-5 | After a lost slot, a session has a row twice that the migration has backfilled. `restore_session` adds the session's row beside the backfilled one. | `faults/moved_session_has_backfilled_row_twice.py` |
+| FAULT-12 | Without a change log, or after its end, other sessions see an update without its added columns. `share_updates` (`replay/src/engine/request/session_rows.rs`) omits those columns. | `faults/ended_log_shares_half_of_update.py` |
+| FAULT-7 | After the change log has stalled for over `max_lag`, deleted rows stay hidden, and identical code can mismatch. Nothing removes the rows of `share_updates` when the log resumes. | `faults/stall_leaves_deleted_rows_hidden.py` |
+| FAULT-14 | A read of a value whose writer's copy was dropped can be a mismatch. `may_lack_value` (`replay/src/engine/request/unknown_rows.rs`) does not consider gaps. | `faults/dropped_copy_blames_candidate.py` |
+| ENGINE-2 | A candidate that merges two `SELECT` statements can mismatch if another writer commits between the control's two. `build_input` (`replay/src/engine/request.rs`) splits the candidate's view at the control's count of statements. | `engine/split_view_blames_refactored_sql.py` |
+| LOAD-3, in part | A search for a state that ends at its 32 attempts can give a mismatch on the wrong state. The best attempt still decides a mismatch, though no longer a match. |  |
+| ENGINE-8 | A job that commits once for a batch instead of once for each row fails the gate as `unowned_rows`. `pair_timer_effects` (`replay/src/engine/timer_effects.rs`) pairs single transactions. | `engine/batched_job_fails_gate.py` |
+| SQL-12 | A branch's refusal, as of a temporary table, can open the service's circuit breaker, and another route then mismatches. `execute_with_fallback` (`replay/src/engine/fallback.rs`) keeps the process that got the error. | `sql/refusal_remains_in_serving_process.py` |
+| SQL-17 | `now()` after a procedure's `COMMIT`, and `pg_locks.objsubid` of an advisory lock, differ from PostgreSQL's. `set_transaction_time` (`branch/extension/clock.rs`) and `change_lock` (`branch/extension/advisory_locks.rs`). | `sql/procedure_clock_and_lock_tag_differ.py` |
+| PROTOCOL-7, in part | A difference that is caused by a wall clock that goes back or stands still is blamed, unless it is a 5xx status or a tie among one table's rows. Only those two are repeated on a forward-only or running clock. |  |
+| LIMIT-5 | `GETDEL` or `GETEX` in place of a deletion or renewal that depends on a read is a mismatch. A command that finds nothing is a write, and the conditional one is never sent. |  |
+| LIMIT-6 | A stored or sent duration that a new lock lengthens is reported as a race. The race check compares it like any other value. |  |
 | REVIEW-13 | A value in the candidate's memory that another session's request invalidates made 48 of 50 reads `not_reproduced`. Overlapping requests commit in another order than they respond, and the search for a state fills the caches of spare pairs ([the clock](capture-clock.md#order)). | `concurrency/added_cache_fails_gate_under_concurrency.py` |
-| ORDERS-1 | One of 19,790 verdicts in three runs of the `orders` benchmark was a false mismatch, in the queue position of `GET /restaurants/{id}/menu`. 6882c79c had none in 21,634. The cause is unknown. |  |
+| ORDERS-1, unverified | One of 19,790 verdicts in three runs of the `orders` benchmark was a false mismatch, in the queue position of `GET /restaurants/{id}/menu`. Its cause was LOAD-3, which is fixed in part. It has not been checked again with 200,000 verdicts. |  |
 | CORE-1 | Without a change log, a candidate that skips an insert because its process remembers another session's row fails on that session's branch. All 30 requests were `not_reproduced`. The script passed with the two-stage engine. | `replay/other_sessions_cache_is_mismatch.py` |
 | TIMELINE-8, in part | A sum of an added column over rows whose writer was not copied or was evicted (above 32,768 rows) can be a mismatch, and so can a counter there that two partitions change at once. A keyed read of such a row is `not_reproduced`. | `replay/sum_over_uncopied_writer_is_mismatch.py` |
 | PATCH-1, in part | A request that uses the table of a refused change runs on the snapshot, so its reads of other sessions' later inserts get no conclusive verdict. A required column is still refused if it has a domain, or is a date or UUID that never had a default. |  |
@@ -108,23 +200,40 @@ An empty cell means that no test shows what is open.
 |---|---|---|
 | B7 | Without a change log, nothing supplies a dropped copy's rows, so the rest of its session is `session_gap`. | `replay/known_b7_h1_session_gaps.py` |
 | B5, in part | A masked session token has another hash, which is repaired only if the login is among the session's captures. No masking action covers digests. |  |
-| UPSERT-1 | Four connections that upsert and update one key in one branch deadlocked once, although each transaction writes one row. The cause is unknown. | `concurrent_upserts_lose_no_update`, which fails rarely |
 | B12 | No state reproduces a request with another's commit between its transactions. File times stay real. | `verdicts/commit_between_transactions_is_inconclusive.py` |
 | POLL-1 | An executor has one request in flight, so a long poll that only another request can end, through the process's memory, is `control_failed`. | `long_polls_that_only_another_request_ends_match` |
 | DRAFT-2 | An HTML page that mixes kept values with tokens is `masking` under a draft, as is pretix's shop page. The trial of `setup` cannot repair a request that is not repeatable, and is skipped above 1 GiB. |  |
 | WIRE-4, in part | A context-free recording is not found by its route if an earlier release saved it, or if the search of tiered objects takes over 5 s. |  |
 | B10, in part | Bytes that are not UTF-8 in the text of an `SQL_ASCII` schema fail the snapshot. |  |
 | B9 | A user's disconnect and Envoy's internal redirect are dropped as `aborted`. Envoy's `response_headers_to_add` count as the service's. | `a_field_that_the_route_adds_to_the_response_is_not_copied` |
-| B11, in part | Without the type `id`, which drafts write only for sampled identifiers of 13 or more digits, IDs that are taken for cards can collide. Tokens of checksums, and of packed Protocol Buffers fields without descriptors, can be invalid. | `identifiers_that_are_taken_for_cards_stay_distinct` |
-| LEAK-16, in part | Without the type `phone`, which drafts write only if the sample has a number in both spellings, landlines outside 15 countries and numbers of 7 digits have another token without their `+`. | `a_landline_number_has_one_token_with_and_without_its_plus` |
+| B11, in part | Without the type `id`, which drafts write only for sampled identifiers of 14 to 16 digits and the columns that join them, IDs that are taken for cards can collide. Tokens of checksums, and of packed Protocol Buffers fields without descriptors, can be invalid. | `identifiers_that_are_taken_for_cards_stay_distinct` |
+| LEAK-16, in part | Without the type `phone`, which drafts write only if the sample has a number in both spellings, and for the fields that join it, landlines outside 15 countries and numbers of 7 digits have another token without their `+`. | `a_landline_number_has_one_token_with_and_without_its_plus` |
 | RELAY-11, in part | A placeholder for a secret in a call's query, body or an unknown header gives `masking`. A name such as `key` does not tell a secret from data. | `a_placeholder_for_a_secret_in_the_query_of_a_call_matches` |
 | WEB-10, in part | An example shows a token tokenized again if only the snapshot or another request has it. | `an_example_shows_the_token_that_only_the_snapshot_has` |
 | ENDURANCE-2, in part | Dropping partitions with over 100,000 rows ends the change log until the next generation. Renames, rewrites, changed functions, views and enums, dropped constraints, new roles and the truncation of one partition reload that server. |  |
+| SQL-19 | A multi-row insert with `ON CONFLICT DO NOTHING RETURNING` that skips a sequence value is `state`. Partly inferred: `list_generated_keys` (`replay/src/engine/commits.rs`) omits skipped values. | `sql/skipped_sequence_value_is_inconclusive.py` |
+| SQL-18 | A write of bytes that are not UTF-8 to an `SQL_ASCII` database restarts its partition until the request is dropped. `write_string` (`branch/extension/report.rs`) raises an error. | `sql/latin1_write_restarts_partition.py` |
+| SQL-7 = ENGINE-18, in part | A request whose rows tie only on the frozen clock of the database or the service is `clock`, and no match. The running clock only shows that the difference needs the frozen one. |  |
+| REPORTED-2 | A JSON-RPC client that numbers its calls in each process, and checks the number in the answer, gets no verdict. The recorded answer has production's number. |  |
+| REPORTED-4 | Half of the responses that echo a tokenized gRPC `float` differ from production, and are inconclusive. The token has more digits than a `float` holds. |  |
+| PUBLIC-13, in part | A draft tokenizes the whole last segment of `/items/7;jsessionid=ID`, so that request gets no verdict. A segment has only one parameter. |  |
+| RECOVERY-1 | After faults, a run can stay inconclusive for many requests: 557 `POST /carts` in the promise check, and 344 of 844 verdicts of django-oscar after three kills of the worker. Unknown. In the former, a serial key seemed to be no longer recognized. Neither run was repeated after the fix of FAULT-15. | `make promise-check` |
 
 ## Overload and availability
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
+| LOAD-4 | A Redis queue that another service consumes makes a worker's memory grow quadratically, to 1.3 GB after 3,500 requests. `KeyView::add_changes` (`replay/src/engine/keys/mod.rs`) copies the whole list for each session. | `load/redis_queue_exhausts_worker_memory.py` |
+| LOAD-13 | A candidate's large responses can exhaust a worker's memory while spare pairs start: 3 GiB in 20 s with responses of 20 MB. `Job::estimate_size` (`replay/src/partition/dispatch.rs`) counts only production's capture. | `load/large_candidate_responses_exhaust_memory.py` |
+| LOAD-6 | One row with 4,000 updates/s slows replay to a fifth of real time, also if no request reads it. Each update in `Applier::apply_batch` (`state/src/shared/applier.rs`) visits all retained versions ([a design](execution-cost.md)). | `load/hot_row_stalls_live_run.py` |
+| LOAD-12 | With 200,000 written Redis keys, each request costs 17 times the CPU time. Inferred: `Contents::list_expiring_entries` scans all of them for each execution. | `load/written_redis_keys_slow_every_request.py` |
+| LIMIT-11 | A stalled change log stops verdicts for `max_lag`, 10 minutes by default, and sessions are then shed. A request waits for its state. |  |
+| FAULT-17, in part | If a second log node restarts while the first is down, workers at the end of a change log wait for the first. A restarted replica counts as caught up only once it has listed both peers' files. |  |
+| SQL-9, in part | On a private database of PostgreSQL 13 or older, an endless statement outlives its service. Those releases lack `client_connection_check_interval`. |  |
+| GATEWAY-5, in part | Once clients have connected, `up` does not retry a failed first snapshot. Run `shadowtee run start`. `up` only reports the problem, and keeps the proxies running. |  |
+| STANDBY-1 | A snapshot node that cannot reach production, or that has an old key, stays the active one. `status` names it, and the change log waits. Stop that node. Nothing hands the epoch back. Read from the code. |  |
+| EMPTY-1 | If production drops a table that `empty_tables` names, no generation is cut until the setting is corrected. An unknown name there is an error. Read from the code. |  |
+| FLEET-4 | A run with a database does not scale to 96 partitions: the fleet's checkout reached 2,950 verdicts/s on 24 workers. Partitions of a live run are never merged, and those of a saved range are never divided. Verdicts wait for the slowest partition, and each partition reads every commit's attachments ([the measurements](where-time-goes-fleet.md)). |  |
 | CORE-3, in part | With `tier_after` below `idle_timeout`, only the object store knows whether a session is new, so a live run waits while it is down. | `log/store_outage_stalls_live_run.py` |
 | APPS-1, in part | Celery's heartbeat no longer stalls a run. But it, or another periodic write of the worker, can land in a request on one side or with another load average. That made 2 of 368 pretix requests `not_reproduced`, which fails its own gate. |  |
 | APPS-2, in part | A repeated session uses each earlier request's first view, not its accepted one. If a service has cached a wrong key from that, each attempt of a later search can restart a pair. `rule_out_stale_session` works on Vendure, but has no test. |  |
@@ -135,16 +244,32 @@ An empty cell means that no test shows what is open.
 | H4 | With 300 agents and 16 shards on 8 contended cores, leaders change continually. |  |
 | H6, in part | `report` and `ledger` need every shard. Dictionaries no longer need shard 0. | `log/ledger_needs_every_shard.py` |
 | H8 | A rebooted replica waits for all other voters, and without VMClock so do two that restart together. The shard then stops while one is down. That is deliberate. | `a_rebooted_replica_needs_only_a_quorum` |
-| B13 | Three of 297 gateways resumed after 2.02 to 2.07 s (target 2), and at a load average above 200 a failover took 17 s (target 15). |  |
-| FLEET-1 | A slow host delays a whole run. Partitions stay on a slow worker, and reads from a slow log leader time out and are repeated. [Two runs of the fleet](fleet-runs.md#b-300-gateways) finished over 2 minutes late. |  |
+| B13 | In the last run of the fleet, appends resumed after 2.3 s on the median gateway (target 2) and 21 s on the slowest. At a load average above 200 a failover took 17 s (target 15). |  |
+| FLEET-1, in part | A slow worker delays a run with a database. A move stalled such a run for over a minute, so none is made. The final rules for other runs have not run on a fleet. |  |
 | H9, in part | Matching differing calls without a rare word is quadratic, and a service with a spinning thread is never idle. | `differing_calls_without_a_rare_word_are_each_compared_with_few_recordings` |
 | H2 | With the two-stage engine, the replay benchmark with 100,000 captures did not finish in 170 s, where 50,000 took 15 to 36 s. The cause is unknown. |  |
 | H5 | At the end of two fleet runs, 1 and 27 requests stayed pending about 5 s after the rest. The cause is unknown. |  |
 
-## Counts
+## Counts and reports
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
+| UI-1 | The sign-off's first page has other shares than `report` and its own appendix if the run has drops. Use the appendix. `render_scope` (`report/src/sign_off/summary.rs`) divides by the copied requests. |  |
+| UI-2 | That page says that every request was replayed, also if some or all were dropped, and shows no start error. It prints the number of copies. |  |
+| UI-8 | A revocation from an outdated page silently removes somebody else's newer acceptance. A revocation does not name the acceptance that it saw. |  |
+| UI-3 | The remaining time can be 50 times too long in a replay's first seconds, and a stalled run keeps its rate and estimate. Not diagnosed. |  |
+| ADOPT-5 | A changed status can be reported with the wrong origin, as in "from 403 to 403". `StatusChange::new` (`verdict/src/difference.rs`) takes it from the wrong response. | `adoption/status_change_names_wrong_origin.py` |
+| UI-4 | The UI's replay of a stopped live run does not offer its control as the candidate. Only earlier candidates are listed. |  |
+| UI-5 | After a replay of the mismatched sessions, a refusal is listed both as "gone" and as "not seen, with less coverage". The total of refusals is compared as a finding of its own. |  |
+| UI-6 | The refresh of a running run's page erases the name beside Revoke, so the audit log has none. The page replaces the form. |  |
+| UI-7 | A short token, such as `5` for a customer ID, is not marked as masked. It is below `MIN_VALUE_LENGTH`. |  |
+| UI-9 | A second replay from one run's page is compared with the first replay, and an empty comparison does not say "no changes". Not diagnosed. |  |
+| UI-10 | A query parameter that first appeared after a range has ended is listed as untested in that range's replay. Not diagnosed. |  |
+| UI-11 | The search refuses a time without seconds, with an offset, or as the sign-off prints it. Its filter on fields is case-sensitive. It parses one format. |  |
+| UI-12 | Starting a replay without a majority of log nodes says "the controller is unavailable". Not diagnosed. |  |
+| UI-13 | The sign-off has garbled phrases, omits the required coverage, hides `--version`'s argument and breaks words in print. The audit log is cut off on a phone, and Accept in a signed-out tab does not say that it failed. Separate faults of wording and layout. |  |
+| FLEET-5 | `run start --from` refuses the start time that `run list` prints, as preceding the snapshot. That time is printed in milliseconds. |  |
+| FLEET-6 | An export of verdicts can fail on a slow log leader. Its first read has 10 s. |  |
 | C1 | The exact count dies with a gateway's host. The cluster's `copied` has the bound, and runs use an estimate. | `the_count_of_a_lost_host_is_exact` |
 | C2, in part | The requests of a host that is destroyed after a cut are only estimated, and not at all if it fell silent over an hour before the run. | `a_run_counts_a_host_that_has_been_cut_off_for_hours` |
 | C3, in part | The tee has only counters, so a drop's time is an interval that can overlap two runs. | `a_drop_counts_in_only_one_of_two_adjacent_runs` |
@@ -156,7 +281,7 @@ An empty cell means that no test shows what is open.
 |---|---|---|
 | T2, in part | CI runs the short accuracy and fault tests, but not the promise check, the soak test or the deployment tests. |  |
 | T5, in part | The soak test's memory ratio depends on its last sample. It has not run with its stricter targets. |  |
-| T7, in part | With the branch engine, the fleet's checks of `tokens`, `burst`, `loss` and the final ledger have no result, because the nodes stopped before the reports were read. Its scorer counts a read whose write was dropped as a missed regression. |  |
+| T7, in part | With the branch engine, the fleet's checks of `burst` have no result, because an export of verdicts timed out. [Ten of 50 checks failed](where-time-goes-fleet.md#failed-checks). |  |
 | T11, in part | At 9743391d, 427 of 433 extended scripts gave their listed result. Of the others, two need more than the 420 s that they were given, one is T12, one showed CORE-1, and one DURATION-2, which is fixed. `operations/drain_omits_planned_shard.py` could not set up its trigger under load. The four scripts that name an earlier release did not run. |  |
 | T12 | `operations/calibrate_leaves_unmasked_overlays.py` never sees the unmasked value on disk, so it cannot set up its trigger. The cleanup after `SIGHUP` is unverified on the branch engine. |  |
 | T8, in part | `replay/reports.rs` allows a factor of two in pace. |  |
@@ -168,14 +293,14 @@ An empty cell means that no test shows what is open.
 - Without a majority of shard 0, workers on other machines get no new changes, whichever shard they replay.
 - `scan` does not decompress the blocks in `log/NAME/files`.
 - `run stop --wait` gives up on a partition that has failed three times and has not started again yet.
-- `run start --mismatches-of` reads every record of the range, and its first estimates of the remaining time are far too long. Its baseline table lists a refusal's total as "not seen, with less coverage".
+- `run start --mismatches-of` reads every record of the range.
 
 **The branch engine**
 
 - The noise profile is kept for each worker process and run, and is not stored.
 - No budget limits the memory of spare pairs, and each executor loads a whole copy of Redis.
+- The serving pair waits for up to a fifth of its time for a blocked session, to keep the captures' order.
 - With several serving pairs, sessions are not executed in the order of their captures, which matters for memory that they share.
-- A route that needs other partitions' newest shared rows advances by one such request for each commit. Each partition decodes all commits of a run that has a migration or a rule.
 - A partition's first two requests that update a kept column with a number derived from a masked value are `state`.
 - By the code, a race check that is still running 30 s after a run's last verdict may show as a stalled partition.
 - The idle check does not see a thread that was created with `CLONE_UNTRACED` until another thread starts or ends.
@@ -208,6 +333,14 @@ Testers (models) saw these once or read them from the code. No script reproduces
 
 - Two finds on the two-stage engine have no script in this repository, and were not repeated. A state before a recent commit was accepted although production wrote
   nothing (ENDURANCE-1). A service that starts in 10 s got 2 verdicts in 122 s (TRIAL-7).
+- Once under load, one of four `refused_port` regressions of the short accuracy test matched. A refusal is recorded after the prompt effects, so it may be removed as a job's.
+- Once, the unchanged `delivery` candidate failed its gate in the short accuracy test, and once production answered 403 to a checkout of `pantry`. Neither is diagnosed.
+- An old disk, a lagging replica and a slow one may together seal a change log short. `ImageCache` keeps the path of a lost disk.
+- Reads by a Relay ID or a UUID's prefix were inconclusive. A wrong fee for a randomly chosen zone matched 14 of 14 times.
+- A schema with `:` in its name gets no patch. A migration from `timestamp` to `timestamptz` makes each write of a fixed time a mismatch. A reserved key can overflow a candidate's `varchar(12)`.
+- A restarted worker applies the change log from its generation on, which took 25 s after 3 million rows. A session that was shed appears to resume after a failover, without its dropped requests.
+- A service with KafkaJS 2.2.4, which has a permanent timer of 1 ms, made no progress for 136 s.
+- A name has other tokens in NFD than in NFC. Some IPv6 tokens have a leading zero, which `inet` removes.
 - A controller that fails during `run stop` may skip the last flush of effects.
 - Once each under load, with the two-stage engine: 4 wrong requests matched in `verdicts/shadow_serial_taken_for_unix_time.py`, and one rating of the unchanged candidate was a mismatch in the short accuracy test.
   Neither is diagnosed.
