@@ -5,7 +5,7 @@ Trigger:  The first request of each of 30 sessions is dropped (`body_too_large` 
 drop), and 10 reads of its
           cart follow. Candidate and control are the same program. `--control` keeps the first
           requests small.
-Expected: At most one inconclusive verdict for ten drops (the target of issue 17), so at most 3.
+Expected: At most one inconclusive verdict for ten drops, so at most 3.
 """
 
 import time

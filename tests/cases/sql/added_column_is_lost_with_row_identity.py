@@ -3,7 +3,7 @@
 Trigger:  The candidate's migration adds `label`, which its inserts fill. A later request updates the row with the same
           statement in both versions: it changes the primary key of `coupons`, or any column of
           `memberships`, which has a unique index and no primary key. A third request reads the row.
-Expected: Every request matches, because the candidate reads its own `label` (B19).
+Expected: Every request matches, because the candidate reads its own `label` (P4).
 Actual:   The coupon's label is NULL, which is `not_reproduced` and fails the gate. The patch inserts the
           membership's former version beside its new one. The unique index refuses that, so every later
           request of any session that uses the table is `state`. Without the index, the read is a mismatch.

@@ -4,7 +4,7 @@ Trigger:  The candidate uses three connections in one request. A upserts a key. 
           after A's check for conflicts. C updates the row while A's speculative tuple is in the
           unique index. Two expression indexes that sleep for A's row make this order certain.
 Expected: As on production's server, which the script checks: all three statements succeed, and the
-          requests match (BRANCH-3).
+          requests match.
 Actual:   A or C fails with SQLSTATE 40P01, and the correct candidate gets a mismatch.
 Cause:    `insert_speculative_tuple` (crates/branch/extension/writes.rs) discards `token`, and `is_entry_visible`
           (scans.rs) sets only `xmin` in a dirty snapshot. C's unique check therefore waits for A's whole
