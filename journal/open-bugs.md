@@ -3,7 +3,7 @@
 Every bug that is open or only partly fixed, for whoever continues. The [known issues](../docs/known-issues.md) describe them
 for users. [`bugs/`](bugs) has the fixes with their limits, and why some bugs have none. Source paths are under `crates/`, and
 [scripts](../docs/case-scripts.md) under `tests/cases/`, where `expected_failures.txt` lists them. A test's name is that of a `should_panic` test.
-An empty cell means that no test shows what is open.
+An empty cell means that no test shows what is open. Most causes were read from the code, and no fix has confirmed them.
 
 ## Lost data
 
@@ -40,7 +40,7 @@ An empty cell means that no test shows what is open.
 | LOAD-7, in part | A request with many transactions can run on a state that has one of its own commits, if that commit shares no rare value with it. A regression in that write then matches. The search finds a skipped commit only by a rare value. |  |
 | LOAD-1, in part | A transaction above 32 MiB, or above 1 MiB in a change log of an earlier release, is several states. Its request can run on a part of its own writes, and get a false verdict. Cut a generation after upgrading. The change log splits such a transaction into records. |  |
 | RUNBOOK-2, in part | If production drops a unique index or a unique column, or a required column of an empty table whose type has no placeholder, requests can use that table's snapshot until the next generation. The earlier generation keeps the constraint and refuses the change, so the table is stale. |  |
-| RUNBOOK-7, in part | A table that one transaction creates, fills, drops and creates again keeps the first table's rows in the shadow. No comparison of the schema sees the first table. |  |
+| RUNBOOK-7, in part | A table that one transaction creates, fills, drops and creates again keeps the first table's rows in the shadow. Inferred: no comparison of the schema sees the first table. |  |
 | CHANGES-3, in part | For about a second after a rename has replaced a table, a request can run on the former table's rows. A rename has no row change, and the follower looks for one once a second. |  |
 | LIMIT-1 | A candidate's stale cache in memory can match if the request that would have filled it belongs to another partition. Each partition has its own processes. `replay/outdated_cache_in_response_matches.py` uses one session, and so does not show it. |  |
 | PROTOCOL-14, in part | After a jump, two timers of one event loop that are less than an eighth of their delay apart can fire together. That can hide a difference, or cause one. A window with over 32 steps jumps, and its verdict is not always repeated in an exact one. |  |
@@ -50,12 +50,12 @@ An empty cell means that no test shows what is open.
 | ENGINE-9 | The race check never pairs requests that compete for one row if only one of them wrote it and their bodies differ, as in a claim of the last item. `RaceSample::new` (`replay/src/engine/races/sample.rs`) relates requests only by written rows and equal bodies. | `engine/contested_claim_race_passes_gate.py` |
 | LIMIT-2 | A race in work after the response is not found. That work overlaps the next request in the serial orders too. |  |
 | SPLIT-1 | With a random choice between two providers or page variants, 2 of 80 regressions were `nondeterministic` in one run. Unknown. The script passed with the two-stage engine. | `comparison/random_split.py`, which fails now and then and is not listed |
-| PROTOCOL-16, in part | An omitted `MAXLEN` of `XADD` matches, and so does an omitted `EXPIRE`, `PERSIST` or `SET XX` that would have changed nothing on a key that exists afterwards. Those commands leave no net change, and are not reported by name. |  |
+| PROTOCOL-16, in part | An omitted `MAXLEN` of `XADD` matches, and so does an omitted `EXPIRE`, `PERSIST` or `SET XX` that would have changed nothing on a key that exists afterwards. Inferred: those commands leave no net change, and are not reported by name. |  |
 | SQL-1, in part | `txid_current()` and the WAL functions succeed on a replica address, and `SHOW in_hot_standby` says `off`. The state server is a primary, and its extension refuses only statements and transaction modes. |  |
 | SQL-14, in part | A migration that changes a replica identity needs no waiver. The shadow database sets every replica identity to `FULL`. |  |
-| ENGINE-1, in part | A transaction that only the candidate leaves open fails the gate, but its request is `unverified_rows` instead of a mismatch. Uncommitted rows are not read. |  |
-| LIMIT-3 | An execution lacks the Redis writes of an earlier request that is still queued behind its own session. Keys are shared in the order of execution. |  |
-| LIMIT-4 | SMTP credentials and the parameters of `MAIL` and `RCPT` are not compared. The sink does not record them. |  |
+| ENGINE-1, in part | A transaction that only the candidate leaves open fails the gate, but its request is `unverified_rows` instead of a mismatch. Inferred: uncommitted rows are not read. |  |
+| LIMIT-3 | An execution lacks the Redis writes of an earlier request that is still queued behind its own session. Inferred: keys are shared in the order of execution. |  |
+| LIMIT-4 | SMTP credentials and the parameters of `MAIL` and `RCPT` are not compared. Inferred: the sink does not record them. |  |
 | CLOCKED-9, in part | A rare wrong value in an added column can match if only a range, a join or a sum selects its row, and its table has over 16 shared rows. Only a sample of matches gets the newest 1,024. |  |
 | SERIAL-2 | A reference to the wrong new row matches if only some rounds have it, because the control varies in that field with the sequence. | `an_intermittent_wrong_reference_to_a_sequences_keys_does_not_match` |
 | TIMELINE-1, in part | Exact and whole windows (`replay/src/engine/timeline.rs`) move the monotonic clock ahead of the captures and empty a short-lived cache, so a regression that needs one shows only between them. `shadowtee test` and `shadowtee replay` use only exact windows. |  |
@@ -179,7 +179,7 @@ An empty cell means that no test shows what is open.
 | SQL-17 | `now()` after a procedure's `COMMIT`, and `pg_locks.objsubid` of an advisory lock, differ from PostgreSQL's. `set_transaction_time` (`branch/extension/clock.rs`) and `change_lock` (`branch/extension/advisory_locks.rs`). | `sql/procedure_clock_and_lock_tag_differ.py` |
 | PROTOCOL-7, in part | A difference that is caused by a wall clock that goes back or stands still is blamed, unless it is a 5xx status or a tie among one table's rows. Only those two are repeated on a forward-only or running clock. |  |
 | LIMIT-5 | `GETDEL` or `GETEX` in place of a deletion or renewal that depends on a read is a mismatch. A command that finds nothing is a write, and the conditional one is never sent. |  |
-| LIMIT-6 | A stored or sent duration that a new lock lengthens is reported as a race. The race check compares it like any other value. |  |
+| LIMIT-6 | A stored or sent duration that a new lock lengthens is reported as a race. Inferred: the race check compares it like any other value. |  |
 | REVIEW-13 | A value in the candidate's memory that another session's request invalidates made 48 of 50 reads `not_reproduced`. Overlapping requests commit in another order than they respond, and the search for a state fills the caches of spare pairs ([the clock](capture-clock.md#order)). | `concurrency/added_cache_fails_gate_under_concurrency.py` |
 | ORDERS-1, unverified | One of 19,790 verdicts in three runs of the `orders` benchmark was a false mismatch, in the queue position of `GET /restaurants/{id}/menu`. Its cause was LOAD-3, which is fixed in part. It has not been checked again with 200,000 verdicts. |  |
 | CORE-1 | Without a change log, a candidate that skips an insert because its process remembers another session's row fails on that session's branch. All 30 requests were `not_reproduced`. The script passed with the two-stage engine. | `replay/other_sessions_cache_is_mismatch.py` |
@@ -255,17 +255,17 @@ An empty cell means that no test shows what is open.
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | UI-1 | The sign-off's first page has other shares than `report` and its own appendix if the run has drops. Use the appendix. `render_scope` (`report/src/sign_off/summary.rs`) divides by the copied requests. |  |
-| UI-2 | That page says that every request was replayed, also if some or all were dropped, and shows no start error. It prints the number of copies. |  |
-| UI-8 | A revocation from an outdated page silently removes somebody else's newer acceptance. A revocation does not name the acceptance that it saw. |  |
+| UI-2 | That page says that every request was replayed, also if some or all were dropped, and shows no start error. Inferred: it prints the number of copies. |  |
+| UI-8 | A revocation from an outdated page silently removes somebody else's newer acceptance. Inferred: a revocation does not name the acceptance that it saw. |  |
 | UI-3 | The remaining time can be 50 times too long in a replay's first seconds, and a stalled run keeps its rate and estimate. Not diagnosed. |  |
 | ADOPT-5 | A changed status can be reported with the wrong origin, as in "from 403 to 403". `StatusChange::new` (`verdict/src/difference.rs`) takes it from the wrong response. | `adoption/status_change_names_wrong_origin.py` |
-| UI-4 | The UI's replay of a stopped live run does not offer its control as the candidate. Only earlier candidates are listed. |  |
-| UI-5 | After a replay of the mismatched sessions, a refusal is listed both as "gone" and as "not seen, with less coverage". The total of refusals is compared as a finding of its own. |  |
-| UI-6 | The refresh of a running run's page erases the name beside Revoke, so the audit log has none. The page replaces the form. |  |
+| UI-4 | The UI's replay of a stopped live run does not offer its control as the candidate. Inferred: only earlier candidates are listed. |  |
+| UI-5 | After a replay of the mismatched sessions, a refusal is listed both as "gone" and as "not seen, with less coverage". Inferred: the total of refusals is compared as a finding of its own. |  |
+| UI-6 | The refresh of a running run's page erases the name beside Revoke, so the audit log has none. Inferred: the page replaces the form. |  |
 | UI-7 | A short token, such as `5` for a customer ID, is not marked as masked. It is below `MIN_VALUE_LENGTH`. |  |
 | UI-9 | A second replay from one run's page is compared with the first replay, and an empty comparison does not say "no changes". Not diagnosed. |  |
 | UI-10 | A query parameter that first appeared after a range has ended is listed as untested in that range's replay. Not diagnosed. |  |
-| UI-11 | The search refuses a time without seconds, with an offset, or as the sign-off prints it. Its filter on fields is case-sensitive. It parses one format. |  |
+| UI-11 | The search refuses a time without seconds, with an offset, or as the sign-off prints it. Its filter on fields is case-sensitive. Inferred: it parses one format. |  |
 | UI-12 | Starting a replay without a majority of log nodes says "the controller is unavailable". Not diagnosed. |  |
 | UI-13 | The sign-off has garbled phrases, omits the required coverage, hides `--version`'s argument and breaks words in print. The audit log is cut off on a phone, and Accept in a signed-out tab does not say that it failed. Separate faults of wording and layout. |  |
 | FLEET-5 | `run start --from` refuses the start time that `run list` prints, as preceding the snapshot. That time is printed in milliseconds. |  |
