@@ -90,6 +90,8 @@ pub(crate) struct OpenRequest {
     pub effects: Vec<Effect>,
     /// The destinations of refused attempts that were not HTTP, which production does not record.
     pub refused_connections: Vec<String>,
+    /// How many of `refused_connections` preceded the first timer after the response.
+    pub prompt_refusal_count: usize,
     extra_call_bytes: usize,
     /// Whether the side waited for a part of a response body that is not recorded.
     pub has_awaited_body: bool,
@@ -363,7 +365,12 @@ impl RecorderState {
             Some(owner) if owner.refused_connections.len() >= MAX_EXTRA_EFFECT_COUNT => {
                 return false;
             }
-            Some(owner) => owner.refused_connections.push(destination),
+            Some(owner) => {
+                owner.refused_connections.push(destination);
+                if owner.answered_at.is_none() || owner.elapsed.is_zero() {
+                    owner.prompt_refusal_count = owner.refused_connections.len();
+                }
+            }
             None => self.add_unowned_effect(Effect::Refusal(destination)),
         }
         true
