@@ -30,17 +30,12 @@ SUITE_GROUPS = [
             "doctests": "cargo test --doc --workspace --locked",
         },
     ),
-    (12, {"cases": f"{PYTHON} -m pytest tests/cases"}),
+    (16, {"cases": f"{PYTHON} -m pytest tests/cases"}),
     (
         6,
         {
             "accuracy": f"{ISOLATED} {PYTHON} tests/accuracy/run.py --short"
-            " --program-directory target/debug"
-        },
-    ),
-    (
-        4,
-        {
+            " --program-directory target/debug",
             "faults": f"{ISOLATED} {PYTHON} -m faults --size short --program {PROGRAM}",
             "formats": f"{ISOLATED} SHADOWTEE_LOG=error {PYTHON} -m formats --program {PROGRAM}",
             "scoring": f"PYTHONPATH=tests/accuracy {PYTHON} -m unittest test_scoring",
