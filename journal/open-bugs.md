@@ -13,6 +13,9 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | RUNBOOK-4, in part | `teardown` on a former snapshot host drops a slot that is not in use if the log nodes do not answer. That ends the change log. Run it only on the last active host. Without the log, it takes the cluster for stopped. |  |
 | RUNBOOK-10, in part | A restore of the log loses production's states between the backup and the next generation, if only a former snapshot node had them. `status` reports that. A node that crashed before the restore does not upload its longer copy before it takes over. |  |
 | UPGRADE-1 | A failover between snapshot nodes of 19d0f66c and of this release can continue the change log at the wrong record, after a transaction above 1 MiB. Stop all snapshot nodes together to upgrade. Followers count records, and the two releases split a transaction differently. Read from the code. |  |
+| FOLLOW-1 | Dropping and creating a table of `empty_tables` ends the change log, and production is read again. Twice within `min_interval`, it loses states, and regressions then match. `VersionChecker::create` looks for the replacement of unfollowed tables too. New since 19d0f66c. | `runbook/recreated_empty_table_ends_change_log.py` |
+| FOLLOW-3 | After a column was added and dropped before the follower saw it, the table's next new column ends the change log, however much later. `attribute_count` advances only by the columns that `compare_tables` sees added. New since 19d0f66c. | `runbook/rolled_back_column_ends_later_change_log.py` |
+| REDRAFT-2 | A drafted type `label` tokenizes a value such as `On Hold` in a domain with a check. That row ends the change log, and fails snapshots. Remove the type. `has_enumeration` ignores domains, and constraints are tested before `declare_types`. New since 19d0f66c. | `public/drafted_label_type_violates_domain.py` |
 
 ## A regression can match
 
@@ -80,8 +83,13 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ROUTE-6, in part | A password hash is verified only for bcrypt, Argon2, Django's and Werkzeug's formats, without a pepper, and if the policy redacts the password. |  |
 | M15, VALUE-4, in part | Not compared: the number of context-free calls and of reads from a stub, such a read without `baggage` after a timer or at a start, and a signature other than AWS's over a random value. A replica in `addresses` accepts writes. | `a_replica_that_is_listed_in_addresses_refuses_writes` |
 | ROUTE-2, in part | The worker can verify only tokens whose key is a value of `environment`. A change between asymmetric keys, or keys in code or files, matches. | `a_change_between_two_unknown_signing_keys_is_a_mismatch` |
+| REFUSAL-1, in part | A request that waits for a timer before it responds can match despite a refused connection, if a job tries the same destination. The gate still fails. A refusal after the first timer counts as a late effect. |  |
 | EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too. |  |
 | TRIAL-4, in part | The gate has no limit for latency that is only waiting. Statements are not counted on a private database, or after a timer that follows the response. An increase behind a response cache is not confirmed. |  |
+| TIMERS-6 | A wrong rate limit on the wall clock that answers 503 to ordinary traffic matches. `does_clock_reset_cause_error` shows that a reset of the clock can cause the error, not that it caused the first one, and that execution is discarded. New since 19d0f66c. | `timers/wrong_rate_limit_is_taken_for_clock_reset.py` |
+| TIMERS-5 | A 500 in every second call of a path matches. `does_clock_reset_cause_error` takes success, failure and success for the effect of a reset. New since 19d0f66c. | `timers/alternating_failure_is_taken_for_clock_reset.py` |
+| TIMERS-1 | A wrong write at the candidate's start passes the gate if a job updates the same column. `remove_surplus_job_runs` removes a start's effects by their shape alone. New since 19d0f66c. | `timers/startup_write_like_job_passes_gate.py` |
+| TIMERS-2 | A missing `ROLLBACK` passes the gate if the service's pool closes idle connections within 30 s. `check_open_write` runs 30 s of timers, and takes the disconnect for the transaction's end. | `timers/idle_timeout_hides_missing_rollback.py` |
 
 ## Sensitive values
 
@@ -107,6 +115,9 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | PUBLIC-12, in part | A verdict can show a value of `environment` with under 8 characters, or a secret from a mount. Only longer values of `environment` are replaced. |  |
 | ADOPT-9, in part | A draft keeps the slugs of a table that looks like a catalog, if all sampled names are dictionary words. They are listed in a decision. Such a table cannot be told from a catalog. |  |
 | LIMIT-10 | Somebody with a test file who guesses a word that the control printed can recognize its token. A test must find the tokens without the key ([the options](draft-evidence.md)). |  |
+| REDRAFT-1 | A parent table's `keep = ["*"]` also keeps the columns that only its `INHERITS` child has, and `policy check` is silent. Name the parent's columns. `find_rule_table` accepts `*` for a column that the ancestor lacks. New since 19d0f66c. | `public/inherited_wildcard_keeps_child_columns.py` |
+| REDRAFT-5 | A kept `hstore` column ignores the rules that redact or tokenize its fields. `policy check` fails, with a wrong reason. The case for a kept column precedes `write_hstore`. | `public/kept_hstore_ignores_field_rules.py` |
+| REDRAFT-7 | A secret in the path of a URL in `environment`, as of a webhook, is in verdicts and reports. `list_parts` omits a URL's path. | `public/environment_url_secret_in_report.py` |
 
 ## Effects on production
 
@@ -121,6 +132,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | E4 | Single rounds with the Envoy module added over 1 ms. The cause is unknown. |  |
 | GATEWAY-3, in part | A sandbox can lock `/dev/null` and five other device files of its host. They are the host's inodes. |  |
 | GATEWAY-8, in part | The proxy closes an HTTP/2 connection after 100 empty DATA frames that end no stream. h2 has that limit, and no option for it. Read from the code. |  |
+| FOLLOW-2 | A change of the schema that always fails in the follower with a transient SQLSTATE, such as a new partition with its own copy of a parent's index, rebuilds the follower forever. Verdicts stop, and production retains WAL. Drop the slot. `is_transient_state` takes 55000 for a failure of the server, and nothing limits the rebuilds at one position. New since 19d0f66c. | `runbook/failed_migration_rebuilds_follower_forever.py` |
+| FOLLOW-4 | A snapshot node with a full disk keeps its role although a standby is healthy. Verdicts stop, and production retains WAL. Stop that node. `SnapshotElection::record_heartbeat` offers a resigned epoch only to the node that resigned. | `runbook/full_disk_node_never_yields_to_standby.py` |
 
 ## Order, and a session's own writes
 
@@ -193,6 +206,9 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | REDIS-1 | A value that only the candidate caches in Redis is a mismatch once a request of another partition has invalidated it. | `stores/redis_invalidation_in_other_partition.py` |
 | XID-1 | `xmin` in a response, or `txid_current()` in an update or a response, differs between the sides. Only an inserted transaction ID is mapped. | `database/transaction_id_in_response_is_blamed.py` |
 | F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. It did not reproduce: a response with 4,096 such choices was inconclusive in three runs. With 16,384, one run did not finish in 240 s. |  |
+| TIMERS-3 | A faster candidate is a mismatch for a time that is rounded to the minute and printed with seconds. `covers_distance` takes a second for the time's unit. New since 19d0f66c. | `timers/rounded_time_blames_faster_candidate.py` |
+| TIMERS-4 | A candidate that checks its own worker's heartbeat can answer 503. A window without late work skips the job's poller. New since 19d0f66c. | `timers/skipped_poller_fails_liveness_check.py` |
+| REDRAFT-6 | An `accept` rule with a `kind` stops matching if the field's name contains a value of `environment`. `add_difference` replaces that value in the name too. New since 19d0f66c. | `public/environment_value_defeats_accept_rule.py` |
 
 ## Missing verdicts
 
@@ -218,6 +234,9 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | REPORTED-4 | Half of the responses that echo a tokenized gRPC `float` differ from production, and are inconclusive. The token has more digits than a `float` holds. |  |
 | PUBLIC-13, in part | A draft tokenizes the whole last segment of `/items/7;jsessionid=ID`, so that request gets no verdict. A segment has only one parameter. |  |
 | RECOVERY-1 | After faults, a run can stay inconclusive for many requests: 557 `POST /carts` in the promise check, and 344 of 844 verdicts of django-oscar after three kills of the worker. Unknown. In the former, a serial key seemed to be no longer recognized. Neither run was repeated after the fix of FAULT-15. | `make promise-check` |
+| REDRAFT-3 | An enum column keeps a value such as `On Hold`, which the drafted type `label` tokenizes in responses. Those are `state`. Remove the type. `declare_types` removes types only across foreign keys. New since 19d0f66c. | `public/drafted_label_type_tokenizes_enum_label.py` |
+| REDRAFT-4 | A draft can give a column the type `number` and the request that looks it up `label`, so the lookup finds nothing. Give both one type. `label` is not spread over joins by value or by name. New since 19d0f66c. | `public/drafted_number_type_breaks_lookup.py` |
+| REDRAFT-9 | A table that `ALTER TABLE ... INHERIT` attaches keeps its former masking, so lookups find nothing, and `status` has no problem. Inferred: the follower does not reload when `ancestors` changes. | `public/attached_child_ignores_parent_rules.py` |
 
 ## Overload and availability
 
@@ -274,6 +293,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | C2, in part | The requests of a host that is destroyed after a cut are only estimated, and not at all if it fell silent over an hour before the run. | `a_run_counts_a_host_that_has_been_cut_off_for_hours` |
 | C3, in part | The tee has only counters, so a drop's time is an interval that can overlap two runs. | `a_drop_counts_in_only_one_of_two_adjacent_runs` |
 | C4 | One run of `benches/node_count` had 10,799 matches of 10,800. The cause is unknown. |  |
+| REDRAFT-8 | `policy check` reports false errors for an `INHERITS` child's foreign key and `keep_sensitive`. `check_foreign_keys` and `is_column_reviewed` do not use `find_rule_table`. | `public/inherited_rules_fail_policy_check.py` |
+| UP-1 | A second `up` for a running cluster prints `Ready`, and restarts its failing nodes forever. The first cluster's healthy status ends the start before `watch_during` has seen a second exit. New since 19d0f66c. | `gateway/second_up_is_ready_without_nodes.py` |
 
 ## Weak tests
 
@@ -333,7 +354,6 @@ Testers (models) saw these once or read them from the code. No script reproduces
 
 - Two finds on the two-stage engine have no script in this repository, and were not repeated. A state before a recent commit was accepted although production wrote
   nothing (ENDURANCE-1). A service that starts in 10 s got 2 verdicts in 122 s (TRIAL-7).
-- Once under load, one of four `refused_port` regressions of the short accuracy test matched. A refusal is recorded after the prompt effects, so it may be removed as a job's.
 - Once, the unchanged `delivery` candidate failed its gate in the short accuracy test, and once production answered 403 to a checkout of `pantry`. Neither is diagnosed.
 - An old disk, a lagging replica and a slow one may together seal a change log short. `ImageCache` keeps the path of a lost disk.
 - Reads by a Relay ID or a UUID's prefix were inconclusive. A wrong fee for a randomly chosen zone matched 14 of 14 times.
