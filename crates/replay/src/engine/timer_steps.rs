@@ -33,6 +33,12 @@ pub(crate) struct PollerPeriods {
     jobs: HashSet<Duration>,
 }
 
+impl PollerPeriods {
+    pub(super) fn find_longest_job(&self) -> Option<Duration> {
+        self.jobs.iter().max().copied()
+    }
+}
+
 /// What the next step may do.
 #[derive(Clone, Copy)]
 pub(super) struct StepLimits {

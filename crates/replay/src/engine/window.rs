@@ -65,6 +65,12 @@ impl WindowPlan {
         Self::create_whole(call_window * JOB_WINDOW_COUNT)
     }
 
+    /// Like [`Self::for_jobs`], but it ends one call window after the jobs with at most `period` have run.
+    pub fn for_job_period(period: Option<Duration>, call_window: Duration) -> Self {
+        let length = Self::for_jobs(call_window).length;
+        Self::create_whole(period.map_or(length, |period| length.min(period + call_window)))
+    }
+
     /// Lets `idle_time` pass between two requests.
     pub fn for_idle_time(idle_time: Duration) -> Self {
         Self::create_whole(idle_time)
