@@ -17,7 +17,7 @@ with their period and the last time that the thread may have been given a timer.
 | An event does not count against a loop that then waits for its whole period again | A loop with a queue of timers waits for the remaining time. gunicorn's always waits 1 s. |
 | A poller is deferred only after one wake-up without an effect, since the response or the last effect | It may poll memory, or rows that the branch had from the start. |
 | Deferred timers fire 1 ms before any timer that does not recur, and again after it | That may be the timeout of a wait for the poller, or work that feeds it. |
-| They also fire at the window's end, and at doubling intervals in a long one | The thread may hide a job. |
+| They also fire at the window's end, and once in each `call_window` of a long one | The thread may hide a job, or be [a heartbeat](bugs/deferral-1-heartbeat.md). |
 | A poller that has an effect without a visible cause is never deferred again in that run, by its period | It counts its wake-ups or reads the clock. A route's first two requests defer nothing, so that they find such threads. |
 | A busy poller's last wake-up moves to the window's end | That keeps the sides' jobs in phase. |
 | After 32 steps, a window that need not be exact jumps by an eighth of its elapsed time, over recurring timers only | An event loop with a 1 ms ticker then needs under 100 steps. |
@@ -42,7 +42,7 @@ time of a step was not measured again**.
 The two later runs ended after 201 and 85 first executions, so most of those were a route's first two, which defer nothing. The last column also doubles the intervals of a long window, which grew by half before.
 
 So an exact window that defers takes a third of its steps, and **a window that used to jump takes five times as many**. By the rules, a poller runs twice in a whole window without effects, against one
-to three times with jumps and 25 times in an exact one. The other steps wake loops that make no query. The aim of one or two steps for each window is missed: it needs a poller to be deferred without its first wake-up.
+to three times with jumps and 25 times in an exact one. The other steps wake loops that make no query. The aim of one or two steps for each window is missed: it needs a poller to be deferred without its first wake-up, as [quiet windows](learning-once.md#quiet-windows) do.
 
 ## What failed, and what was rejected
 
