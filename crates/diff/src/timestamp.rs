@@ -6,6 +6,7 @@ use shadowtee_capture::Timestamp;
 
 const SECOND: Duration = Duration::from_secs(1);
 const UNIX_SECONDS_DIGIT_COUNT: usize = 10;
+const MINUTE: Duration = Duration::from_mins(1);
 const SECONDS_PER_DAY: i64 = 86_400;
 const MAX_UNIX_TIME_DISTANCE: i64 = 400 * SECONDS_PER_DAY;
 const MONTHS: [&[u8; 3]; 12] = [
@@ -71,13 +72,20 @@ impl ClockSpan {
             let (earlier, later) = if has_wrapped { (later, earlier) } else { (earlier, later) };
             let distance =
                 (Duration::from_secs(seconds) + later.fraction).abs_diff(earlier.fraction);
-            return self.covers_distance(distance, left.unit.max(right.unit));
+            let is_whole =
+                [left, right].iter().all(|it| it.seconds % 60 == 0 && it.fraction.is_zero());
+            return self.covers_distance(distance, left.unit.max(right.unit))
+                || is_whole && self.covers_distance(distance, MINUTE);
         }
         parse_exact_unix_time(left).zip(parse_exact_unix_time(right)).is_some_and(
             |(left, right)| {
                 // A double rounds a Unix time to about a quarter of a microsecond.
                 let unit = left.1.max(right.1).max(Duration::from_micros(1));
-                self.covers_distance(left.0.abs_diff(right.0), unit)
+                let is_whole =
+                    [left.0, right.0].iter().all(|it| it.as_nanos() % MINUTE.as_nanos() == 0);
+                let distance = left.0.abs_diff(right.0);
+                self.covers_distance(distance, unit)
+                    || is_whole && self.covers_distance(distance, MINUTE)
             },
         )
     }

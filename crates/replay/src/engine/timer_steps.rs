@@ -24,6 +24,9 @@ const JUMP_DIVISOR: u32 = 8;
 /// Late timers fire this long before the next one that is not recurring.
 const ORDER_MARGIN: Duration = Duration::from_millis(1);
 
+/// Further kinds of difference are always checked.
+const MAX_KIND_COUNT: usize = 1 << 16;
+
 /// What the windows have shown about pollers, which are known by their periods.
 #[derive(Default)]
 pub(crate) struct PollerPeriods {
@@ -31,9 +34,23 @@ pub(crate) struct PollerPeriods {
     active: HashSet<Duration>,
     /// Those that have had any effect.
     jobs: HashSet<Duration>,
+    /// Whether a result has depended on one of `jobs` running on time, so that none may be skipped.
+    pub(super) are_jobs_needed: bool,
+    /// Hashes of the kinds of difference that do not depend on that.
+    independent_kinds: HashSet<u64>,
 }
 
 impl PollerPeriods {
+    pub(super) fn is_independent(&self, kind: u64) -> bool {
+        !self.are_jobs_needed && self.independent_kinds.contains(&kind)
+    }
+
+    pub(super) fn record_independence(&mut self, kind: u64) {
+        if self.independent_kinds.len() < MAX_KIND_COUNT {
+            self.independent_kinds.insert(kind);
+        }
+    }
+
     pub(super) fn find_longest_job(&self) -> Option<Duration> {
         self.jobs.iter().max().copied()
     }
@@ -115,6 +132,7 @@ impl StepPlanner {
         let is_skipped = |timer: &mut RecurringTimer| {
             let period = self.get_poll_period(timer, now, Duration::ZERO);
             period.is_some_and(|it| periods.jobs.contains(&it) && !periods.active.contains(&it))
+                && !periods.are_jobs_needed
                 && now.saturating_sub(timer.due_at) < max_delay
         };
         timers.recurring_timers.extract_if(.., is_skipped).collect()

@@ -14,6 +14,7 @@ use crate::engine::production::ProductionState;
 use crate::engine::timer_effects::{Shape, compute_shape};
 use crate::engine::unowned::remove_equal_effects;
 use crate::engine::window::WindowPlan;
+use crate::routes::hash_rows;
 
 fn collect_shapes(effects: &[Effect]) -> HashSet<Shape> {
     effects.iter().map(compute_shape).collect()
@@ -21,6 +22,18 @@ fn collect_shapes(effects: &[Effect]) -> HashSet<Shape> {
 
 fn find_effect(effects: &[Effect], shape: Shape) -> Option<&Effect> {
     effects.iter().find(|effect| compute_shape(effect) == shape)
+}
+
+/// Whether two effects of one shape change the same stored rows, and insert equally many.
+fn have_equal_targets(left: &Effect, right: &Effect) -> bool {
+    let [left, right] = [left, right].map(|effect| {
+        let rows = effect.as_rows().iter().zip(hash_rows(effect));
+        let mut hashes =
+            Vec::from_iter(rows.map(|(row, hash)| (!row.old_values.is_empty()).then_some(hash)));
+        hashes.sort_unstable();
+        hashes
+    });
+    left == right
 }
 
 /// A start takes real time, so the machine's load decides how often a job runs in it, and whether a second
@@ -52,8 +65,12 @@ pub(super) async fn remove_surplus_job_runs(
     remove_equal_effects(context, startups, time);
     let unequal_shapes = &collect_shapes(&startups[0]) & &collect_shapes(&startups[1]);
     let surplus_shapes = &job_shapes - &unequal_shapes;
-    for effects in startups {
-        effects.retain(|effect| !surplus_shapes.contains(&compute_shape(effect)));
-    }
+    let runs = Vec::from_iter(jobs.iter().flatten().chain(&other_startups[control]));
+    let is_run = |effect: &Effect| {
+        let shape = compute_shape(effect);
+        let mut runs = runs.iter().filter(|run| compute_shape(run) == shape);
+        surplus_shapes.contains(&shape) && runs.any(|run| have_equal_targets(effect, run))
+    };
+    startups.iter_mut().for_each(|effects| effects.retain(|effect| !is_run(effect)));
     Ok(())
 }
