@@ -9,6 +9,8 @@
 **Fix.** After a 5xx status that production did not have, one spare pair executes the request three times: at the latest time that it has seen, at the request's time, and at its latest time again. If only
 the second fails, the clock is the cause and not the processes' memory. Each further execution of that request then uses processes that start before its time.
 
+[TIMERS-5 and TIMERS-6](timers-5-clock-reset-check.md) made this check stricter.
+
 **Rejected.** Clearing any difference that new processes lack, which would hide the regressions that need memory. Never setting the clock back, which moves it ahead by the sum of all latencies.
 
 **Remaining.** A clock that goes back is not suspected of any other difference than a 5xx status.

@@ -55,14 +55,25 @@ impl SnapshotElection {
             Candidate { heartbeat: heartbeat.clone(), heard_at: now, heard_since },
         );
         let is_vacant = current.is_none_or(|current| {
+            let has_resigned = |holder: &Candidate| {
+                let candidacy = holder.heartbeat.candidacy.as_ref();
+                candidacy.is_some_and(|it| it.resigned_epoch == Some(current.epoch))
+            };
+            // What made it resign may last, so a standby has the first turn.
             if current.incarnation == incarnation {
-                return candidacy.resigned_epoch == Some(current.epoch);
+                let is_standby = |it: &Candidate| {
+                    it.heartbeat.candidacy.as_ref().is_some_and(|other| other.name != current.name)
+                        && it.is_running()
+                        && now - it.heard_at < HEARTBEAT_TIMEOUT / 2
+                };
+                return has_resigned(&self.0[&incarnation]) && !self.0.values().any(is_standby);
             }
             let holder = self.0.get(&current.incarnation);
             let silent_since = holder.map_or(heard_since, |it| it.heard_at.max(heard_since));
             // A new process has the lock of its data directory, so the earlier one has ended.
             current.name == candidacy.name && !candidacy.was_active
                 || holder.is_some_and(|holder| !holder.is_running())
+                || current.name != candidacy.name && holder.is_some_and(has_resigned)
                 || now - silent_since >= HEARTBEAT_TIMEOUT
         });
         (is_vacant && self.0[&incarnation].is_running()).then(|| SnapshotAssignment {

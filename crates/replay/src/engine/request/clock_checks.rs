@@ -1,5 +1,7 @@
 //! Finds the differences that only the virtual clock causes, because it goes back or stands still.
 
+use std::time::Duration;
+
 use foldhash::HashSet;
 use shadowtee_diff::{Observation, Reexecution, Round};
 use shadowtee_verdict::{InconclusiveReason, VerdictKind};
@@ -44,6 +46,7 @@ impl RequestReplay<'_> {
         execution: Execution,
     ) -> Result<Execution, ReplayError> {
         if !self.engine.context.run.spec.replay.virtual_clock
+            || !execution.had_clock_reset
             || !has_unexpected_error(&execution.round)
             || !self.use_route(|it| it.clock_reset_checks.try_acquire())
         {
@@ -65,13 +68,24 @@ impl RequestReplay<'_> {
         let lease = pool.lease_spare_pair(production, AllowedHistory::Any, self.subject).await?;
         let get_latest_time =
             || lease.pair.executors.iter().map(|it| it.latest_time.get()).fold(view.time, Ord::max);
-        let execute_at = async |time| {
-            let input = PairInput { time, ..self.build_input(view, 0) };
+        let execute_at = async |time, gap| {
+            let window = WindowPlan { gap, ..self.window.get() };
+            let input = PairInput { time, window, ..self.build_input(view, 0) };
             Box::pin(lease.pair.execute(input)).await.map(|execution| execution.round)
         };
-        Ok(has_no_server_error(&execute_at(get_latest_time()).await?)
-            && has_unexpected_error(&execute_at(view.time).await?)
-            && has_no_server_error(&execute_at(get_latest_time()).await?))
+        // An error in every second or third request does not follow this pattern. Nor does a rate limit, since no
+        // time passes before the second execution.
+        let mut gap = Some(Duration::ZERO);
+        for is_reset in [false, false, true, true, false] {
+            let has_expected_result = match is_reset {
+                true => has_unexpected_error(&execute_at(view.time, None).await?),
+                false => has_no_server_error(&execute_at(get_latest_time(), gap.take()).await?),
+            };
+            if !has_expected_result {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Withholds a mismatch that is gone while the clocks run, as when the candidate orders its rows by their times.
