@@ -14,6 +14,7 @@ a writer sealed its segment, and most errors on the way to a follower became a d
 | A lost slot, a restore of production, a change that cannot be masked or repeated, a failed precondition | Ends | Ends |
 | A statement that the follower refuses for its content | Ends | Ends |
 | A statement that fails with a closed connection or an SQLSTATE of the classes 08, 40, 53, 55, 57, 58, or XX001 and XX002 | Ends | Rebuild |
+| The same error at the same change after that rebuild, except a closed connection, 08, 53100, 57P and 58030 | Ends | Ends |
 | A failed write of the local segment, a failed stop | Ends | Rebuild |
 | Production's error while it decodes, outside those classes, for 30 s | Ends | Ends |
 | Any other error of the stream for 30 s: no WAL sender, a slot in use, a commit that waits for a synchronous standby, a failed dump | Ends | Retry |
@@ -45,6 +46,7 @@ They were compared by reasoning. Only the last row of each table was built.
 ## Wrong guesses
 
 - That the segment's own snapshot in the log is proof enough. A backup from before a takeover has it, and lacks the successor's segment, which is uploaded later.
+- That an SQLSTATE class tells a server's failure from a refused statement. 55000, 58P01 and 53200 can be either, and only a repetition shows which.
 - That a gap could be sealed at once. A clean stop before the next generation would then have erased the evidence.
 - That every repeated failure should wait for `min_interval`. A full disk fails again within seconds without reading production, and would have stalled workers for 10 minutes.
 

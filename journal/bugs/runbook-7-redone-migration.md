@@ -8,4 +8,4 @@
 - **Still true:** A table that is created, filled, dropped and created again within one transaction is not noticed.
 - **Tests:** `runbook/redone_migration_keeps_old_values.py`, `only_a_column_that_follows_an_unseen_one_ends_the_log`.
 - **Cost:** One needless reload if the unseen column had another name and no write, or if an earlier release's follower gains a column in a table whose last
-  column was dropped.
+  column was dropped. Both hold only until the next schema check ([FOLLOW-3](follow-3-rolled-back-column.md)).

@@ -4,6 +4,9 @@ use shadowtee_database::{DatabaseError, StatementError, describe_sql_error, is_s
 use shadowtee_overlay::OverlayError;
 use shadowtee_sandbox::SandboxError;
 
+/// The SQLSTATE prefixes of a broken connection, a full disk, a shutdown and an I/O error.
+const HOST_FAILURE_STATES: [&str; 4] = ["08", "53100", "57P", "58030"];
+
 /// A failure to read production or to build a snapshot. It never contains an unmasked value.
 #[derive(Debug, thiserror::Error)]
 pub enum SnapshotError {
@@ -33,8 +36,13 @@ pub enum SnapshotError {
     #[error("the follower has diverged: {0}")]
     Diverged(String),
     /// The follower's own server or disk has failed, so it must be rebuilt from its change log.
-    #[error("the follower's server has failed: {0}")]
-    FollowerFailed(String),
+    #[error("the follower's server has failed: {cause}")]
+    FollowerFailed {
+        /// What failed.
+        cause: String,
+        /// Whether the server has answered a statement with an error that is not of its connection or disk.
+        is_server_healthy: bool,
+    },
     /// The follower's stream cannot continue with the schema that the follower has.
     #[error("production's schema has changed: {0:?}")]
     SchemaChanged(SchemaConflict),
@@ -87,7 +95,10 @@ impl SnapshotError {
     pub(crate) fn from_statement(error: StatementError) -> Self {
         match &error {
             StatementError::Sql(cause) if is_server_failure(cause) => {
-                Self::FollowerFailed(describe_sql_error(cause))
+                let is_server_healthy = cause.code().is_some_and(|state| {
+                    !HOST_FAILURE_STATES.iter().any(|prefix| state.code().starts_with(prefix))
+                });
+                Self::FollowerFailed { cause: describe_sql_error(cause), is_server_healthy }
             }
             _ => Self::Diverged(error.to_string()),
         }
@@ -95,12 +106,12 @@ impl SnapshotError {
 
     /// Converts the error of a connection to the follower.
     pub(crate) fn from_connection(error: impl std::fmt::Display) -> Self {
-        Self::FollowerFailed(error.to_string())
+        Self::FollowerFailed { cause: error.to_string(), is_server_healthy: false }
     }
 
     /// Whether the follower or replica that has returned it must be discarded.
     pub(crate) fn is_follower_lost(&self) -> bool {
-        matches!(self, Self::Diverged(_) | Self::FollowerFailed(_))
+        matches!(self, Self::Diverged(_) | Self::FollowerFailed { .. })
     }
 }
 

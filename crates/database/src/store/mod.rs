@@ -189,6 +189,8 @@ pub struct SnapshotStore {
     upload_progress: Option<tokio::sync::watch::Receiver<change_log::UploadProgress>>,
     /// Present on the snapshot node. It gets the argument of [`Self::abandon_change_log`].
     abandonment: Option<tokio::sync::watch::Sender<Option<String>>>,
+    /// Shared by all clones, and so by the epochs of one process.
+    statement_failures: change_log::StatementFailures,
     /// The snapshot node's fencing epoch.
     epoch: u64,
     /// The named database whose change log, follower and slot the methods refer to.
@@ -204,6 +206,7 @@ impl SnapshotStore {
             replicas: ReplicaConnector::from_config(config).map(Arc::new),
             upload_progress: None,
             abandonment: None,
+            statement_failures: Default::default(),
             epoch: 0,
             database: None,
         }

@@ -104,6 +104,13 @@ impl VersionChecker {
     pub(super) async fn create(client: Client, state: &State) -> Result<Self> {
         let State { table_versions: versions, file_nodes, objects, .. } = state;
         let tables = objects.iter().flat_map(|objects| &objects.tables);
+        // Only the copied tables have a file node, and a table of `empty_tables` has no rows to lose.
+        let copied_tables = tables.clone().filter(|(oid, _)| file_nodes.contains_key(oid));
+        let root_names = BTreeSet::from_iter(copied_tables.map(|(_, table)| &table.root_name));
+        let tables = tables.filter(|(oid, table)| {
+            file_nodes.contains_key(oid)
+                || !table.has_storage && root_names.contains(&table.root_name)
+        });
         let settings =
             "SET plan_cache_mode = force_generic_plan; SET jit = off; SET lock_timeout = '1s'";
         let ((), statement) =
@@ -122,7 +129,7 @@ impl VersionChecker {
         })
     }
 
-    /// Fails if another relation has taken a table's name, which changes that name's rows without a row change.
+    /// Fails if another relation has taken a followed table's name, which changes that name's rows without a row change.
     async fn check_replacements(&self) -> Result<()> {
         if Instant::now() < *self.next_replacement_check.lock() {
             return Ok(());

@@ -31,6 +31,7 @@ use shadowtee_capture::{ColumnValue, RowChange, RowOperation, TableSchema, Times
 use shadowtee_overlay::PathContext;
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(super) use self::abandonment::StatementFailures;
 pub use self::merge::ChangeLogReader;
 pub(super) use self::reader::add_read_method;
 pub use self::segment::Segment;

@@ -231,12 +231,17 @@ impl DatabaseStream {
     }
 
     /// Decides what `result` means for the log. A divergence ends it. After a failure of the follower itself, the
-    /// next epoch continues it. Any other error is retried.
+    /// next epoch continues it, unless a healthy server has failed twice at one change. Any other error is retried.
     pub(super) fn record_divergence<T>(&mut self, result: Result<T>) -> Result<T> {
         let reason = match &result {
             _ if self.divergence.is_some() => return result,
             Err(SnapshotError::Diverged(reason)) => self.add_name(reason),
-            Err(SnapshotError::FollowerFailed(cause)) => {
+            Err(SnapshotError::FollowerFailed { cause, is_server_healthy: true })
+                if self.record_statement_failure(cause) =>
+            {
+                self.add_name(&format!("a change has failed again after a rebuild: {cause}"))
+            }
+            Err(SnapshotError::FollowerFailed { cause, .. }) => {
                 let reason = self.add_name(&format!("its server has failed: {cause}"));
                 if self.applier.has_log() {
                     self.builder
@@ -252,6 +257,17 @@ impl DatabaseStream {
         result
     }
 
+    /// Returns whether the previous follower has failed at the same change with `cause`.
+    fn record_statement_failure(&self, cause: &str) -> bool {
+        let position = self.applier.applied.position;
+        let failure = (position, cause.to_owned());
+        let previous = self.builder.store.replace_statement_failure(self.get_name(), failure);
+        // A change of the schema has no position: the stream advances until the first schema check finds it.
+        previous.is_some_and(|(previous_position, previous_cause)| {
+            previous_cause == cause && (previous_position == position || self.is_unverified)
+        })
+    }
+
     /// Applies changes until `stop` is cancelled, and reconnects meanwhile. Only the follower's loss is an error.
     pub(super) async fn follow(&mut self, stop: &CancellationToken) -> Result<()> {
         self.check_divergence()?;
@@ -261,7 +277,7 @@ impl DatabaseStream {
                 Err(error) => Err(self.check_stall(error).await),
             };
             match result {
-                Ok(()) | Err(SnapshotError::Diverged(_) | SnapshotError::FollowerFailed(_)) => {
+                Ok(()) | Err(SnapshotError::Diverged(_) | SnapshotError::FollowerFailed { .. }) => {
                     (self.is_disconnected, self.stall) = (false, None);
                     return self.record_divergence(result);
                 }

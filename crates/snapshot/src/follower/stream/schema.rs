@@ -156,10 +156,17 @@ impl DatabaseStream {
         }
         self.is_unverified = false;
         if self.state.objects.is_none() {
-            self.state.objects = Some(objects);
+            self.state.objects = Some(objects.clone());
             self.log_context();
         }
-        if file_nodes == self.state.file_nodes {
+        // The tables that have had a column which the follower has never seen.
+        let mut attribute_counts = BTreeMap::new();
+        for (oid, known) in self.state.objects.iter().flat_map(|objects| &objects.tables) {
+            let count = objects.tables.get(oid).map(|table| table.attribute_count);
+            attribute_counts
+                .extend(count.filter(|&it| it > known.attribute_count).map(|it| (*oid, it)));
+        }
+        if file_nodes == self.state.file_nodes && attribute_counts.is_empty() {
             return Ok(true);
         }
         // A truncation changes the file node too, and is in the stream. So are the rows of a
@@ -167,6 +174,10 @@ impl DatabaseStream {
         self.catch_up().await?;
         if digest != self.state.definition_digest {
             return Ok(false);
+        }
+        // The stream has passed those columns, so a later one cannot get their values.
+        for (oid, known) in self.state.objects.iter_mut().flat_map(|objects| &mut objects.tables) {
+            known.attribute_count = *attribute_counts.get(oid).unwrap_or(&known.attribute_count);
         }
         let known_oids = BTreeSet::from_iter(
             self.applier.applied.truncated_tables.union(&self.state.history.detached_oids),
