@@ -30,7 +30,8 @@ def test_case(cluster):
         [cluster.binary, "up"], stdout=subprocess.DEVNULL, stderr=log_path.open("w")
     )
     wait_until(
-        lambda: "Ready" in log_path.read_text() or process.poll() is not None, "the end of the start"
+        lambda: "Ready" in log_path.read_text() or process.poll() is not None,
+        "the end of the start",
     )
     time.sleep(5)
     print(log_path.read_text())
