@@ -86,9 +86,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | REFUSAL-1, in part | A request that waits for a timer before it responds can match despite a refused connection, if a job tries the same destination. The gate still fails. A refusal after the first timer counts as a late effect. |  |
 | EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too. |  |
 | TRIAL-4, in part | The gate has no limit for latency that is only waiting. Statements are not counted on a private database, or after a timer that follows the response. An increase behind a response cache is not confirmed. |  |
-| TIMERS-6 | A wrong rate limit on the wall clock that answers 503 to ordinary traffic matches. `does_clock_reset_cause_error` shows that a reset of the clock can cause the error, not that it caused the first one, and that execution is discarded. New since 19d0f66c. | `timers/wrong_rate_limit_is_taken_for_clock_reset.py` |
-| TIMERS-5 | A 500 in every second call of a path matches. `does_clock_reset_cause_error` takes success, failure and success for the effect of a reset. New since 19d0f66c. | `timers/alternating_failure_is_taken_for_clock_reset.py` |
-| TIMERS-1 | A wrong write at the candidate's start passes the gate if a job updates the same column. `remove_surplus_job_runs` removes a start's effects by their shape alone. New since 19d0f66c. | `timers/startup_write_like_job_passes_gate.py` |
+| TIMERS-6 | In part: a 5xx status that a reset of the clock can cause is cleared in a request that followed one, even if it has a second cause. New since 19d0f66c. | None for this remainder |
+| TIMERS-1 | In part: `remove_surplus_job_runs` compares the rows of a start's write with a job's, but not the values or Redis keys. New since 19d0f66c. | None for this remainder |
 | TIMERS-2 | A missing `ROLLBACK` passes the gate if the service's pool closes idle connections within 30 s. `check_open_write` runs 30 s of timers, and takes the disconnect for the transaction's end. | `timers/idle_timeout_hides_missing_rollback.py` |
 
 ## Sensitive values
@@ -115,7 +114,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | PUBLIC-12, in part | A verdict can show a value of `environment` with under 8 characters, or a secret from a mount. Only longer values of `environment` are replaced. |  |
 | ADOPT-9, in part | A draft keeps the slugs of a table that looks like a catalog, if all sampled names are dictionary words. They are listed in a decision. Such a table cannot be told from a catalog. |  |
 | LIMIT-10 | Somebody with a test file who guesses a word that the control printed can recognize its token. A test must find the tokens without the key ([the options](draft-evidence.md)). |  |
-| REDRAFT-1 | A parent table's `keep = ["*"]` also keeps the columns that only its `INHERITS` child has, and `policy check` is silent. Name the parent's columns. `find_rule_table` accepts `*` for a column that the ancestor lacks. New since 19d0f66c. | `public/inherited_wildcard_keeps_child_columns.py` |
 | REDRAFT-5 | A kept `hstore` column ignores the rules that redact or tokenize its fields. `policy check` fails, with a wrong reason. The case for a kept column precedes `write_hstore`. | `public/kept_hstore_ignores_field_rules.py` |
 | REDRAFT-7 | A secret in the path of a URL in `environment`, as of a webhook, is in verdicts and reports. `list_parts` omits a URL's path. | `public/environment_url_secret_in_report.py` |
 
@@ -133,7 +131,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | GATEWAY-3, in part | A sandbox can lock `/dev/null` and five other device files of its host. They are the host's inodes. |  |
 | GATEWAY-8, in part | The proxy closes an HTTP/2 connection after 100 empty DATA frames that end no stream. h2 has that limit, and no option for it. Read from the code. |  |
 | FOLLOW-2 | A change of the schema that always fails in the follower with a transient SQLSTATE, such as a new partition with its own copy of a parent's index, rebuilds the follower forever. Verdicts stop, and production retains WAL. Drop the slot. `is_transient_state` takes 55000 for a failure of the server, and nothing limits the rebuilds at one position. New since 19d0f66c. | `runbook/failed_migration_rebuilds_follower_forever.py` |
-| FOLLOW-4 | A snapshot node with a full disk keeps its role although a standby is healthy. Verdicts stop, and production retains WAL. Stop that node. `SnapshotElection::record_heartbeat` offers a resigned epoch only to the node that resigned. | `runbook/full_disk_node_never_yields_to_standby.py` |
 
 ## Order, and a session's own writes
 
@@ -206,8 +203,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | REDIS-1 | A value that only the candidate caches in Redis is a mismatch once a request of another partition has invalidated it. | `stores/redis_invalidation_in_other_partition.py` |
 | XID-1 | `xmin` in a response, or `txid_current()` in an update or a response, differs between the sides. Only an inserted transaction ID is mapped. | `database/transaction_id_in_response_is_blamed.py` |
 | F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. It did not reproduce: a response with 4,096 such choices was inconclusive in three runs. With 16,384, one run did not finish in 240 s. |  |
-| TIMERS-3 | A faster candidate is a mismatch for a time that is rounded to the minute and printed with seconds. `covers_distance` takes a second for the time's unit. New since 19d0f66c. | `timers/rounded_time_blames_faster_candidate.py` |
-| TIMERS-4 | A candidate that checks its own worker's heartbeat can answer 503. A window without late work skips the job's poller. New since 19d0f66c. | `timers/skipped_poller_fails_liveness_check.py` |
+| TIMERS-7 | A faster candidate is a mismatch if a later request returns a time that it has kept in memory. `get_time_tolerance` allows only for that request's own waits. New since 19d0f66c for requests with calls. | `timers/remembered_time_blames_faster_candidate.py` |
 | REDRAFT-6 | An `accept` rule with a `kind` stops matching if the field's name contains a value of `environment`. `add_difference` replaces that value in the name too. New since 19d0f66c. | `public/environment_value_defeats_accept_rule.py` |
 
 ## Missing verdicts

@@ -339,15 +339,18 @@ impl Masker {
         ancestors: impl Iterator<Item = (&'n str, &'n str)>,
         column: &str,
     ) -> (&'n str, &'n str) {
-        let has_rule = |&(schema, name): &(&str, &str)| {
+        let has_rule = |(schema, name): (&str, &str), keys: &[&str]| {
             let qualified = self.database_name.as_ref().map(|it| crate::qualify_schema(it, schema));
             let name = crate::format_table_name(qualified.as_deref().unwrap_or(schema), name);
             let rules = self.policy.0.tables.get(&name).into_iter().flat_map(|set| &set.rules);
             let mut patterns = rules.flat_map(|rule| &rule.patterns);
-            patterns.any(|pattern| [column, "*"].contains(&pattern[0].as_key()))
+            patterns.any(|pattern| keys.contains(&pattern[0].as_key()))
         };
         let mut tables = [table].into_iter().chain(ancestors);
-        tables.find(has_rule).filter(|_| self.tokenizer.version >= Version::V7).unwrap_or(table)
+        // An ancestor's `*` is not inherited, since that table may lack the column.
+        (tables.find(|&it| has_rule(it, &[column, "*"])))
+            .filter(|&it| self.tokenizer.version >= Version::V7 && has_rule(it, &[column]))
+            .unwrap_or(table)
     }
 
     /// Returns the masker of one column. For a partition, pass the name of its root table.

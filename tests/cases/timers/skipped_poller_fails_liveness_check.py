@@ -6,7 +6,7 @@ Expected: Every request is a `match`, and `report --check` exits with 0, as with
 Actual:   v2 answers 503, some requests are `not_reproduced` or `clock`, and `report --check` exits with 1.
 Cause:    A quiet window skips the poller of a job (`take_job_timers` in `engine/timer_steps.rs`) for half of
           `call_window`, or without a limit in a repetition, and requests run while that timer is overdue.
---control sends no orders, so the poller is not known as a job's.
+--control queues no orders, so the poller is not known as a job's.
 Needs psycopg2.
 """
 
@@ -42,7 +42,8 @@ def poll_orders():
 
 @case.add_route("POST /orders")
 def create_order(request):
-    order_ids.append(request.parse_json()["id"])
+    if not IS_CONTROL:
+        order_ids.append(request.parse_json()["id"])
     return {}
 
 
@@ -54,7 +55,7 @@ def get_menu(request):
 
 def test_case(cluster):
     for index in range(60):
-        if index < 12 and not IS_CONTROL:
+        if index < 12:
             cluster.send_request("order", "POST", "/orders", {"id": 1000 + index})
         cluster.send_request("menu", "GET", "/menu")
         time.sleep(0.2)
