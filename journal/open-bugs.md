@@ -13,8 +13,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | RUNBOOK-4, in part | `teardown` on a former snapshot host drops a slot that is not in use if the log nodes do not answer. That ends the change log. Run it only on the last active host. Without the log, it takes the cluster for stopped. |  |
 | RUNBOOK-10, in part | A restore of the log loses production's states between the backup and the next generation, if only a former snapshot node had them. `status` reports that. A node that crashed before the restore does not upload its longer copy before it takes over. |  |
 | UPGRADE-1 | A failover between snapshot nodes of 19d0f66c and of this release can continue the change log at the wrong record, after a transaction above 1 MiB. Stop all snapshot nodes together to upgrade. Followers count records, and the two releases split a transaction differently. Read from the code. |  |
-| FOLLOW-1 | Dropping and creating a table of `empty_tables` ends the change log, and production is read again. Twice within `min_interval`, it loses states, and regressions then match. `VersionChecker::create` looks for the replacement of unfollowed tables too. New since 19d0f66c. | `runbook/recreated_empty_table_ends_change_log.py` |
-| FOLLOW-3 | After a column was added and dropped before the follower saw it, the table's next new column ends the change log, however much later. `attribute_count` advances only by the columns that `compare_tables` sees added. New since 19d0f66c. | `runbook/rolled_back_column_ends_later_change_log.py` |
+| FOLLOW-1 | In part, by reading: a table of `empty_tables` that was dropped and created ends the change log at the follower's next restart or change of the schema. | None for this remainder |
+| FOLLOW-3 | In part: after a column was added and dropped unseen, a new column before the next check of the schema ends the change log. New since 19d0f66c. | None for this remainder |
 | REDRAFT-2 | A drafted type `label` tokenizes a value such as `On Hold` in a domain with a check. That row ends the change log, and fails snapshots. Remove the type. `has_enumeration` ignores domains, and constraints are tested before `declare_types`. New since 19d0f66c. | `public/drafted_label_type_violates_domain.py` |
 
 ## A regression can match
@@ -114,7 +114,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | PUBLIC-12, in part | A verdict can show a value of `environment` with under 8 characters, or a secret from a mount. Only longer values of `environment` are replaced. |  |
 | ADOPT-9, in part | A draft keeps the slugs of a table that looks like a catalog, if all sampled names are dictionary words. They are listed in a decision. Such a table cannot be told from a catalog. |  |
 | LIMIT-10 | Somebody with a test file who guesses a word that the control printed can recognize its token. A test must find the tokens without the key ([the options](draft-evidence.md)). |  |
-| REDRAFT-5 | A kept `hstore` column ignores the rules that redact or tokenize its fields. `policy check` fails, with a wrong reason. The case for a kept column precedes `write_hstore`. | `public/kept_hstore_ignores_field_rules.py` |
 | REDRAFT-7 | A secret in the path of a URL in `environment`, as of a webhook, is in verdicts and reports. `list_parts` omits a URL's path. | `public/environment_url_secret_in_report.py` |
 
 ## Effects on production
@@ -130,7 +129,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | E4 | Single rounds with the Envoy module added over 1 ms. The cause is unknown. |  |
 | GATEWAY-3, in part | A sandbox can lock `/dev/null` and five other device files of its host. They are the host's inodes. |  |
 | GATEWAY-8, in part | The proxy closes an HTTP/2 connection after 100 empty DATA frames that end no stream. h2 has that limit, and no option for it. Read from the code. |  |
-| FOLLOW-2 | A change of the schema that always fails in the follower with a transient SQLSTATE, such as a new partition with its own copy of a parent's index, rebuilds the follower forever. Verdicts stop, and production retains WAL. Drop the slot. `is_transient_state` takes 55000 for a failure of the server, and nothing limits the rebuilds at one position. New since 19d0f66c. | `runbook/failed_migration_rebuilds_follower_forever.py` |
 
 ## Order, and a session's own writes
 

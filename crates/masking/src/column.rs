@@ -218,6 +218,9 @@ impl<'a> Column<'a> {
                 output.push_str(value)
             }
             (Other(_), Action::Generalize) => self.write_generalized(value, output)?,
+            (Other(name), _) if name == "hstore" && walker.tokenizer.version >= Version::V7 => {
+                walker.write_hstore(self.cursor, value, output)?
+            }
             (Other(_), Action::Keep) => write_stored_text(walker, value, true, output),
             (Uuid, _) => walker.write_text(value, false, output)?,
             // The suffix of ` BC` and the word `infinity` are syntax.
@@ -341,9 +344,6 @@ impl<'a> Column<'a> {
                 result.ok_or_else(|| MaskError::undecodable("a value is not an interval"))?
             }
             "interval" => output.push_str(value),
-            "hstore" if walker.tokenizer.version >= Version::V7 => {
-                walker.write_hstore(self.cursor, value, output)?
-            }
             "hstore" | "ltree" | "macaddr" | "macaddr8" if is_current => {
                 write_stored_text(walker, value, false, output)
             }
