@@ -12,7 +12,7 @@ use shadowtee_masking::{
 use shadowtee_snapshot::{
     Column, ConstraintKind, QualifiedName, Source, Table, ValueType, quote_identifier, read_schema,
 };
-use tokio_postgres::Client;
+use tokio_postgres::{Client, Row};
 
 use crate::AuditError;
 
@@ -43,6 +43,8 @@ pub(crate) struct TableSample {
     pub values: Vec<Vec<Option<String>>>,
     /// The range of all values of its primary key, if that is one integer.
     pub key_range: Option<RangeInclusive<i64>>,
+    /// The checks of its columns' domains, each with the name of its column.
+    pub domain_checks: Vec<(String, ConstraintKind)>,
     /// The length of the prefix that a framework gives to the tables of one application.
     prefix_length: usize,
 }
@@ -70,6 +72,8 @@ impl DatabaseSample {
         let mut client = source.connect_for_rows().await?;
         let mut tables = read_schema(config).await?.tables;
         tables.retain(|table| !table.is_partition());
+        let check_rows =
+            read_domain_checks(&mut client).await.describe_sql("read the checks of domains")?;
         let prefix_lengths = list_prefix_lengths(&tables);
         let tables = tables.into_iter().zip(prefix_lengths);
         for (remaining_table_count, (mut table, prefix_length)) in
@@ -83,6 +87,11 @@ impl DatabaseSample {
             let key_range = read_key_range(&mut client, &table).await.unwrap_or_default();
             let origin = (self.sources.len(), table.name.clone());
             let local_rows = table.format_local_rows();
+            let domain_checks = (check_rows.iter())
+                .filter(|row| table.name.schema == row.get::<_, &str>(0))
+                .filter(|row| table.name.name == row.get::<_, &str>(1))
+                .map(|row| (row.get(2), ConstraintKind::Check { expression: row.get(3) }))
+                .collect();
             config.name.iter().for_each(|name| qualify_names(name, &mut table));
             self.tables.push(TableSample {
                 table,
@@ -90,6 +99,7 @@ impl DatabaseSample {
                 local_rows,
                 values,
                 key_range,
+                domain_checks,
                 prefix_length,
             });
         }
@@ -164,6 +174,14 @@ async fn read_values(
         }
         fetch_count = ((max_bytes - byte_count) / largest_row_bytes).clamp(1, 2 * fetch_count);
     }
+}
+
+/// Returns the schema, table, column and expression of each check that a column has from a domain.
+async fn read_domain_checks(client: &mut Client) -> Result<Vec<Row>, tokio_postgres::Error> {
+    let transaction = client.transaction().await?;
+    let rows = transaction.query(include_str!("domain_checks.sql"), &[]).await?;
+    transaction.commit().await?;
+    Ok(rows)
 }
 
 /// Returns the [`TableSample::key_range`] of `table`, from the two ends of its primary key's index.

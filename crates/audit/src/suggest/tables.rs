@@ -151,6 +151,12 @@ fn draft_column(
             true => classify_reference_data(sample, column, &field, &values, suggestion, draft),
             false => suggestion,
         };
+        // A domain's labels determine the column's type, and are no reason to keep it.
+        for (column_name, check) in &sample.domain_checks {
+            if field == whole_column && *column_name == column.name {
+                add_enum_check(check, &mut values);
+            }
+        }
         draft.suggestions.insert(field.clone(), suggestion);
         draft.summaries.insert(field, values);
     }
@@ -195,6 +201,16 @@ pub fn build_field(table: &QualifiedName, column_name: &str) -> Field {
     Field { section, keys: vec![column_name.into()] }
 }
 
+/// Records in `values` the labels that `kind` lists, if it is such a check.
+fn add_enum_check(kind: &ConstraintKind, values: &mut ValueSummary) {
+    if let ConstraintKind::Check { expression } = kind
+        && is_enum_check(kind)
+    {
+        values.has_enumeration = true;
+        expression.split('\'').skip(1).step_by(2).for_each(|label| values.declare_label(label));
+    }
+}
+
 /// Decides by a column's name and values, and then by its type and constraints.
 fn classify_column(
     table: &Table,
@@ -211,17 +227,12 @@ fn classify_column(
     };
     let (keys, column_type) =
         (std::slice::from_ref(&column.name), get_scalar_type(&column.value_type));
-    values.has_enumeration = matches!(column_type, ColumnType::Enum(_))
-        || table.constraints.iter().any(|it| it.columns == keys && is_enum_check(&it.kind));
+    values.has_enumeration = matches!(column_type, ColumnType::Enum(_));
     if let ColumnType::Enum(labels) = &column_type {
-        labels.iter().for_each(|label| values.add_label(label));
+        labels.iter().for_each(|label| values.declare_label(label));
     }
-    for constraint in
-        table.constraints.iter().filter(|it| it.columns == keys && is_enum_check(&it.kind))
-    {
-        if let ConstraintKind::Check { expression } = &constraint.kind {
-            expression.split('\'').skip(1).step_by(2).for_each(|label| values.add_label(label));
-        }
+    for constraint in table.constraints.iter().filter(|it| it.columns == keys) {
+        add_enum_check(&constraint.kind, values);
     }
     let is_binary = matches!(column_type, ColumnType::Bytea | ColumnType::Inet | ColumnType::Json);
     let full_keys = [table.name.name.clone(), column.name.clone()];

@@ -37,7 +37,7 @@ impl ValueJoin {
     }
 }
 
-fn has_related_name(field: &Field, source: &Field) -> bool {
+pub fn has_related_name(field: &Field, source: &Field) -> bool {
     let name = field.get_noun();
     let has_same_last_word = split_name_words(&name)
         .last()

@@ -1,6 +1,6 @@
 //! Summarizes the sampled values of one field.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shadowtee_masking::{
     SafeKind, exceeds_degrees, find_safe_kind, fits_kind, has_precise_number, has_sensitive_value,
@@ -62,6 +62,8 @@ pub struct ValueSummary {
     /// Whether some value or declared label is a state, and whether some is none.
     pub has_state_label: bool,
     pub has_other_label: bool,
+    /// The labels that a column's schema allows.
+    pub declared_labels: BTreeSet<String>,
     pub has_sensitive_value: bool,
     pub has_non_label: bool,
     /// Whether some value is more than words and numbers that punctuation joins.
@@ -115,8 +117,19 @@ impl ValueSummary {
         self.has_prose |= is_free_text && !value.bytes().any(|byte| byte.is_ascii_digit());
     }
 
-    /// Records a value, or a label that the schema allows.
-    pub fn add_label(&mut self, label: &str) {
+    /// Records a label that the schema allows.
+    pub fn declare_label(&mut self, label: &str) {
+        self.declared_labels.insert(label.into());
+        self.add_label(label);
+    }
+
+    /// Whether the type `label` would tokenize some declared label.
+    pub fn exceeds_label_type(&self) -> bool {
+        !self.declared_labels.iter().all(|label| fits_label_type(label))
+    }
+
+    /// Records whether a value or a declared label is a state.
+    fn add_label(&mut self, label: &str) {
         if label != TEXT_PLACEHOLDER {
             let is_state = is_state_label(label);
             self.has_state_label |= is_state;

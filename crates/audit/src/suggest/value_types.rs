@@ -10,7 +10,7 @@ use super::classify::{
     AMOUNT, CONSTRAINED, COUNTRY, FOREIGN_KEY, GRAPHQL_DOCUMENT, IDENTIFIER, SETTING,
 };
 use super::draft::{Draft, Field};
-use super::value_joins::ValueJoin;
+use super::value_joins::{ValueJoin, has_related_name};
 use super::value_summary::ValueSummary;
 
 /// Bare digits of another length are never taken for a card number.
@@ -62,17 +62,29 @@ impl Draft {
         let identifiers =
             self.joins.list_identifier_groups().map(|it| Vec::from_iter(it.iter().cloned()));
         let mut groups = Vec::from_iter(foreign_keys.chain(identifiers));
+        let confirmed_joins = joins.iter().filter(|join| join.is_confirmed());
+        groups.extend(confirmed_joins.map(|join| vec![join.field.clone(), join.source.clone()]));
         self.spread_type("label", &groups, |draft, field| {
             matches!(draft.value_types.get(field), Some(&("number" | "uuid" | "time")))
         });
-        let confirmed_joins = joins.iter().filter(|join| join.is_confirmed());
-        groups.extend(confirmed_joins.map(|join| vec![join.field.clone(), join.source.clone()]));
         self.spread_type("id", &groups, |draft, field| {
             draft.get_action(field) == Action::Keep && !names_card(field)
         });
         self.spread_type("phone", &groups, |draft, field| {
             draft.get_action(field) == Action::Tokenize
         });
+        // An output must keep each label that its column keeps. An input can have any text.
+        for (column, column_values) in &self.summaries {
+            if column_values.exceeds_label_type() && self.get_action(column) == Action::Keep {
+                let is_declared = |value: &str| column_values.declared_labels.contains(value);
+                self.value_types.retain(|field, name| {
+                    !(*name == "label"
+                        && field.is_sent()
+                        && has_related_name(field, column)
+                        && self.summaries[field].has_only(is_declared))
+                });
+            }
+        }
         // A token in one column of a foreign key would refer to no row.
         for pair in &self.foreign_keys {
             if pair.iter().any(|field| !self.value_types.contains_key(field)) {
