@@ -15,7 +15,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | UPGRADE-1 | A failover between snapshot nodes of 19d0f66c and of this release can continue the change log at the wrong record, after a transaction above 1 MiB. Stop all snapshot nodes together to upgrade. Followers count records, and the two releases split a transaction differently. Read from the code. |  |
 | FOLLOW-1 | In part, by reading: a table of `empty_tables` that was dropped and created ends the change log at the follower's next restart or change of the schema. | None for this remainder |
 | FOLLOW-3 | In part: after a column was added and dropped unseen, a new column before the next check of the schema ends the change log. New since 19d0f66c. | None for this remainder |
-| REDRAFT-2 | A drafted type `label` tokenizes a value such as `On Hold` in a domain with a check. That row ends the change log, and fails snapshots. Remove the type. `has_enumeration` ignores domains, and constraints are tested before `declare_types`. New since 19d0f66c. | `public/drafted_label_type_violates_domain.py` |
 
 ## A regression can match
 
@@ -228,8 +227,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | REPORTED-4 | Half of the responses that echo a tokenized gRPC `float` differ from production, and are inconclusive. The token has more digits than a `float` holds. |  |
 | PUBLIC-13, in part | A draft tokenizes the whole last segment of `/items/7;jsessionid=ID`, so that request gets no verdict. A segment has only one parameter. |  |
 | RECOVERY-1 | After faults, a run can stay inconclusive for many requests: 557 `POST /carts` in the promise check, and 344 of 844 verdicts of django-oscar after three kills of the worker. Unknown. In the former, a serial key seemed to be no longer recognized. Neither run was repeated after the fix of FAULT-15. | `make promise-check` |
-| REDRAFT-3 | An enum column keeps a value such as `On Hold`, which the drafted type `label` tokenizes in responses. Those are `state`. Remove the type. `declare_types` removes types only across foreign keys. New since 19d0f66c. | `public/drafted_label_type_tokenizes_enum_label.py` |
-| REDRAFT-4 | A draft can give a column the type `number` and the request that looks it up `label`, so the lookup finds nothing. Give both one type. `label` is not spread over joins by value or by name. New since 19d0f66c. | `public/drafted_number_type_breaks_lookup.py` |
 | REDRAFT-9 | A table that `ALTER TABLE ... INHERIT` attaches keeps its former masking, so lookups find nothing, and `status` has no problem. Inferred: the follower does not reload when `ancestors` changes. | `public/attached_child_ignores_parent_rules.py` |
 
 ## Overload and availability
