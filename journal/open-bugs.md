@@ -114,6 +114,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ADOPT-9, in part | A draft keeps the slugs of a table that looks like a catalog, if all sampled names are dictionary words. They are listed in a decision. Such a table cannot be told from a catalog. |  |
 | LIMIT-10 | Somebody with a test file who guesses a word that the control printed can recognize its token. A test must find the tokens without the key ([the options](draft-evidence.md)). |  |
 | REDRAFT-7 | A secret in the path of a URL in `environment`, as of a webhook, is in verdicts and reports. `list_parts` omits a URL's path. | `public/environment_url_secret_in_report.py` |
+| REDRAFT-5 | In part, by reading: a kept `hstore` ignores a wildcard rule for its fields, since `has_field_rule` looks only for named keys. | None for this remainder |
 
 ## Effects on production
 
@@ -244,6 +245,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | STANDBY-1 | A snapshot node that cannot reach production, or that has an old key, stays the active one. `status` names it, and the change log waits. Stop that node. Nothing hands the epoch back. Read from the code. |  |
 | EMPTY-1 | If production drops a table that `empty_tables` names, no generation is cut until the setting is corrected. An unknown name there is an error. Read from the code. |  |
 | FLEET-4 | A run with a database does not scale to 96 partitions: the fleet's checkout reached 2,950 verdicts/s on 24 workers. Partitions of a live run are never merged, and those of a saved range are never divided. Verdicts wait for the slowest partition, and each partition reads every commit's attachments ([the measurements](where-time-goes-fleet.md)). |  |
+| HELD-1 | One of three replays of `checkout` committed nothing in its last 10 s, with 98% of the requests executed. Verdicts waited in `wait_held_verdict`, and 9,577 requests were repeated for their sessions. Whether it would have ended is unknown. New since 19d0f66c. | None |
 | CORE-3, in part | With `tier_after` below `idle_timeout`, only the object store knows whether a session is new, so a live run waits while it is down. | `log/store_outage_stalls_live_run.py` |
 | APPS-1, in part | Celery's heartbeat no longer stalls a run. But it, or another periodic write of the worker, can land in a request on one side or with another load average. That made 2 of 368 pretix requests `not_reproduced`, which fails its own gate. |  |
 | APPS-2, in part | A repeated session uses each earlier request's first view, not its accepted one. If a service has cached a wrong key from that, each attempt of a later search can restart a pair. `rule_out_stale_session` works on Vendure, but has no test. |  |

@@ -6,6 +6,10 @@
 
 **Cause.** A kept column of any unusual type was copied as text, before its type was looked at.
 
-**Fix.** From masking algorithm 7 on, an `hstore` is masked field by field unless the whole column is redacted or generalized.
+**Fix.** From masking algorithm 7 on, a value of a kept `hstore` is masked field by field, as JSON is, if a rule names one of its keys.
+
+**What failed.** Doing that for every kept `hstore` tokenized the fields of policies that have no such rule. `a_logged_row_equals_the_same_write_of_a_service_on_the_system_release` showed it.
+
+**Limit.** A wildcard rule for the fields of a kept `hstore` is still ignored.
 
 **Test.** `public/kept_hstore_ignores_field_rules.py`.

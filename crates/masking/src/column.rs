@@ -6,6 +6,7 @@ use std::sync::Arc;
 use crate::error::Result;
 use crate::fields::KEY_SEPARATOR;
 use crate::flags::clear_booleans;
+use crate::format::hstore::has_field_rule;
 use crate::policy::{ANY_TABLE, Automaton, Cursor, Segment, Step, Version};
 use crate::token::WordCache;
 use crate::walker::{Walker, get_constant};
@@ -218,7 +219,11 @@ impl<'a> Column<'a> {
                 output.push_str(value)
             }
             (Other(_), Action::Generalize) => self.write_generalized(value, output)?,
-            (Other(name), _) if name == "hstore" && walker.tokenizer.version >= Version::V7 => {
+            (Other(name), action)
+                if name == "hstore"
+                    && walker.tokenizer.version >= Version::V7
+                    && (action != Action::Keep || has_field_rule(cursor, value)) =>
+            {
                 walker.write_hstore(self.cursor, value, output)?
             }
             (Other(_), Action::Keep) => write_stored_text(walker, value, true, output),

@@ -27,6 +27,17 @@ fn split_pair(text: &str) -> Option<(String, Option<String>, &str)> {
     }
 }
 
+/// Whether a rule names one of the keys of the `hstore` value `text` at `cursor`.
+pub(crate) fn has_field_rule(cursor: Cursor<'_>, mut text: &str) -> bool {
+    while let Some((key, _, rest)) = split_pair(text) {
+        if cursor.has_rule_for(&key) {
+            return true;
+        }
+        text = rest.trim_start_matches(", ");
+    }
+    false
+}
+
 fn write_string(text: &str, output: &mut String) {
     output.extend(["\"", &text.replace('\\', "\\\\").replace('"', "\\\""), "\""]);
 }

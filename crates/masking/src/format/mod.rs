@@ -9,7 +9,7 @@ mod form;
 mod graphql;
 pub mod header;
 mod host;
-mod hstore;
+pub(crate) mod hstore;
 mod json;
 pub mod json_reader;
 pub mod misdecoded;

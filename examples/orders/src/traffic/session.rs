@@ -107,7 +107,9 @@ impl Session {
         tokio::time::sleep(MAX_THINK_TIME.mul_f64(self.rng.random())).await;
         let (method, template) = route.split_once(' ').context("route has no method")?;
         let base_url = self.base_urls.choose(&mut self.rng).context("base_urls is empty")?;
-        let request_id = format!("r{:016x}", self.rng.random::<u64>());
+        // The letter keeps masking from taking a run of digits for a card number.
+        let number = self.rng.random::<u64>();
+        let request_id = format!("r{:08x}x{:08x}", number >> 32, number as u32);
         let mut request = Request::builder()
             .method(method)
             .uri(format!("{base_url}{}", template.replace("{id}", path_id)))
