@@ -31,7 +31,7 @@ Times are seconds from `run start`.
 No scored run of this release had a false verdict. One run of `orders` before had 2 false mismatches, on `queue_position`. The log, controller and snapshot node took 115 to 139 CPU seconds for `delivery` before, and 24 to 27 after.
 
 **Four runs of `orders` were not scored**, and they also lost the CPU times by kind of their `checkout`. The scorer stopped at a verdict on the unknown request `u39341223506471d1`, with both builds.
-The generator's IDs start with `r`, and this one has 14 digits that pass the Luhn check. The inferred cause is that masking takes one ID of seed 1 for a card number. No other seed was tried.
+The generator's IDs start with `r`, and this one has 14 digits that pass the Luhn check. The inferred cause is that masking takes one ID of seed 1 for a card number. No other seed was tried. The generator's IDs now have a letter in the middle.
 
 ## Work and waits, after
 
