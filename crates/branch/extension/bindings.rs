@@ -4078,6 +4078,7 @@ unsafe extern "C" {
     pub fn pg_try_advisory_xact_lock_shared_int4(fcinfo: FunctionCallInfo) -> Datum;
     pub fn pg_try_advisory_xact_lock_shared_int8(fcinfo: FunctionCallInfo) -> Datum;
     pub static mut planner_hook: planner_hook_type;
+    pub static mut proc_exit_inprogress: bool;
     pub static mut process_shared_preload_libraries_in_progress: bool;
     pub fn psprintf(fmt: *const c_char, ...) -> *mut c_char;
     #[cfg(any(postgres = "14", postgres = "15"))]

@@ -186,9 +186,11 @@ pub fn end_transaction(has_committed: bool) {
     let is_reported = HAS_REPORTED_ENTRIES.take() && has_committed;
     let (is_write, is_serializable) = (FIRST_ENTRY_INDEX.take().is_some(), IS_SERIALIZABLE.take());
     LAST_STATEMENT_ID.set(0);
-    let branch = execution.branch;
+    let (branch, is_abandoned) =
+        (execution.branch, is_write && !has_committed && unsafe { pg::proc_exit_inprogress });
     with_lock(branch, || {
         if execution.is_current() {
+            branch.abandoned_write_count.fetch_add(is_abandoned.into(), Release);
             branch.commit_count.fetch_add(is_reported.into(), Release);
             branch.open_write_count.fetch_sub(is_write.into(), Release);
             branch.serializable_count.fetch_sub(is_serializable.into(), Relaxed);

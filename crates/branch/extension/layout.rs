@@ -100,6 +100,8 @@ pub struct BranchMemory {
     pub first_unchanged_state: AtomicU64,
     pub last_unchanged_state: AtomicU64,
     pub open_write_count: AtomicU32,
+    /// How many such transactions a disconnect has aborted.
+    pub abandoned_write_count: AtomicU32,
     pub commit_count: AtomicU32,
     /// The number of open `SERIALIZABLE` transactions.
     pub serializable_count: AtomicU32,

@@ -266,6 +266,7 @@ fn start_generation(
     for count in [
         &memory.statement_count,
         &memory.open_write_count,
+        &memory.abandoned_write_count,
         &memory.commit_count,
         &memory.serializable_count,
     ] {

@@ -187,6 +187,11 @@ impl Extension {
         self.get_branch_memory(index).open_write_count.load(SeqCst) != 0
     }
 
+    /// Counts the transactions since the last reset that had written or locked rows when their client disconnected.
+    pub fn count_abandoned_writes(&self, index: usize) -> u32 {
+        self.get_branch_memory(index).abandoned_write_count.load(SeqCst)
+    }
+
     /// Holds each of the service's statements that follows the first `limit` since the last reset. A held
     /// statement has its snapshot, and its backend is not busy. `None` releases all.
     pub fn set_statement_limit(&self, index: usize, limit: Option<u32>) {

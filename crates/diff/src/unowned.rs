@@ -45,6 +45,21 @@ impl Comparator {
         !pair.findings.deviations.is_empty()
     }
 
+    /// Like [`Self::pair_effects`], for the net change of each side's transactions. Each side must have one.
+    pub fn pair_transactions<'a>(
+        &self,
+        keys: &mut KeyMap,
+        sides: [impl Iterator<Item = &'a Effect>; 2],
+        timestamp: Timestamp,
+    ) -> bool {
+        let sides = sides.map(|it| Vec::from_iter(it.flat_map(Effect::as_rows)));
+        if sides.iter().any(Vec::is_empty) {
+            return false;
+        }
+        let merged = sides.map(|rows| Effect::Transaction(rows.into_iter().cloned().collect()));
+        self.pair_effects(keys, merged.each_ref(), timestamp)
+    }
+
     /// Whether two effects whose requests are unknown are equal. If so, `keys` gets the keys that
     /// they generated.
     pub fn pair_effects(

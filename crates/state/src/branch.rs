@@ -210,4 +210,12 @@ impl Branch {
             BranchKind::Private(cell) => cell.borrow().has_open_write(),
         }
     }
+
+    /// Returns a number that grows in an execution when a client disconnects with such a transaction.
+    pub fn count_abandoned_writes(&self) -> u32 {
+        match &self.kind {
+            BranchKind::Shared(branch) => branch.count_abandoned_writes(),
+            BranchKind::Private(cell) => cell.borrow().count_abandoned_writes(),
+        }
+    }
 }

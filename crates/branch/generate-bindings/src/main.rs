@@ -20,7 +20,7 @@ const HEADERS: &str = "postgres.h fmgr.h miscadmin.h access/heapam.h access/heap
     catalog/pg_proc.h catalog/pg_sequence.h commands/async.h commands/copy.h executor/executor.h \
     executor/spi.h jit/jit.h libpq/auth.h libpq/libpq.h mb/pg_wchar.h nodes/makefuncs.h \
     nodes/nodeFuncs.h optimizer/cost.h optimizer/planner.h parser/parse_coerce.h pgstat.h \
-    replication/walsender.h storage/bufmgr.h storage/lmgr.h storage/predicate.h \
+    replication/walsender.h storage/bufmgr.h storage/ipc.h storage/lmgr.h storage/predicate.h \
     storage/procarray.h tcop/pquery.h tcop/utility.h utils/acl.h utils/builtins.h utils/datum.h \
     utils/fmgroids.h utils/fmgrtab.h utils/inval.h utils/lsyscache.h utils/rel.h utils/snapmgr.h \
     utils/syscache.h";

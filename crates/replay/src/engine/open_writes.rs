@@ -4,6 +4,7 @@
 //! so no round shows its rows.
 
 use foldhash::HashSet;
+use shadowtee_state::Branch;
 use shadowtee_verdict::{Side, UncomparedKind};
 
 use super::executor::{Executor, SideResult};
@@ -15,8 +16,21 @@ use crate::context::RunContext;
 use crate::routes::RouteKey;
 use crate::subject::Subject;
 
-fn has_open_write(executor: &Executor) -> bool {
-    executor.instance.stores.branches.iter().any(|branch| branch.has_open_write())
+impl Executor {
+    pub fn has_open_write(&self) -> bool {
+        self.instance.stores.branches.iter().any(Branch::has_open_write)
+    }
+
+    pub fn count_abandoned_writes(&self) -> u32 {
+        self.instance.stores.branches.iter().map(Branch::count_abandoned_writes).sum()
+    }
+
+    /// Whether the service has not ended such a transaction of its last execution, which had `result`. A pool that
+    /// closes an idle connection has not, since in production another request can take that connection first.
+    fn has_unfinished_write(&self, result: &SideResult) -> bool {
+        self.has_open_write()
+            || result.prompt_abandoned_count.is_some_and(|it| self.count_abandoned_writes() > it)
+    }
 }
 
 impl ExecutorPair {
@@ -30,8 +44,8 @@ impl ExecutorPair {
         sides: &mut [SideResult; 2],
     ) -> Result<bool, ReplayError> {
         let [candidate, control] = &self.executors;
-        if !has_open_write(candidate)
-            || has_open_write(control)
+        if !candidate.has_unfinished_write(&sides[Side::Candidate as usize])
+            || control.has_unfinished_write(&sides[Side::Control as usize])
             || sides
                 .iter()
                 .any(|side| side.observation.has_failed() || side.report.unsupported.is_some())
@@ -42,14 +56,14 @@ impl ExecutorPair {
         let (settings, side) = (&context.run.spec.replay, &mut sides[Side::Candidate as usize]);
         let mut shapes = HashSet::from_iter(side.observation.effects.iter().map(compute_shape));
         let deadline = side.end_time + settings.request_timeout;
-        while side.end_time < deadline {
+        while side.end_time < deadline && candidate.has_open_write() {
             let plan = WindowPlan::create_exact(settings.call_window);
             let effects = Box::pin(candidate.run_timers(side.end_time, plan)).await?;
             side.end_time = side.end_time + settings.call_window;
             side.keys.append(candidate.keys.take_activity(&candidate.instance)?);
             let new_effects = effects.into_iter().filter(|it| shapes.insert(compute_shape(it)));
             side.observation.effects.extend(new_effects);
-            if !has_open_write(candidate) {
+            if !candidate.has_unfinished_write(side) {
                 return Ok(false);
             }
         }

@@ -78,6 +78,29 @@ pub(super) fn pair_timer_effects(
             (own.is_late, other.is_late) = (is_late, is_late);
         }
     }
+    // A job may commit the same rows in other batches.
+    let shapes =
+        BTreeSet::from_iter(candidate.iter().filter(|it| !it.is_paired).map(|it| it.shape));
+    for shape in shapes.into_iter().map(Some).chain([None]) {
+        let groups = [(&mut *candidate, effects[0]), (&mut *control, effects[1])];
+        let groups = groups.map(|(timer_effects, effects)| {
+            Vec::from_iter(timer_effects.iter_mut().filter(|it| {
+                !it.is_paired
+                    && shape.is_none_or(|shape| it.shape == shape)
+                    && !effects[it.index].as_rows().is_empty()
+            }))
+        });
+        let sides = [0, 1].map(|side| groups[side].iter().map(move |it| &effects[side][it.index]));
+        if groups.iter().any(|group| group.len() > 1)
+            && comparator.pair_transactions(&mut keys, sides, time)
+        {
+            let is_late = groups.iter().flatten().any(|it| it.is_late);
+            groups
+                .into_iter()
+                .flatten()
+                .for_each(|it| (it.is_paired, it.is_late) = (true, is_late));
+        }
+    }
 }
 
 /// Returns the shapes of which a side has fewer effects than the other. Both are indexed by side.

@@ -19,7 +19,20 @@ pub(super) fn remove_equal_effects(
             |other: &Effect| context.comparator.pair_effects(&mut keys, [effect, other], time);
         control.iter().position(is_equal).map(|index| control.remove(index)).is_none()
     });
+    remove_equal_transactions(context, &mut keys, [candidate, control], time);
     !(candidate.is_empty() && control.is_empty())
+}
+
+/// Removes all transactions of both `sides` if their net changes are equal.
+pub(super) fn remove_equal_transactions(
+    context: &RunContext,
+    keys: &mut KeyMap,
+    sides: [&mut Vec<Effect>; 2],
+    time: Timestamp,
+) {
+    if context.comparator.pair_transactions(keys, sides.each_ref().map(|it| it.iter()), time) {
+        sides.into_iter().for_each(|effects| effects.retain(|it| it.as_rows().is_empty()));
+    }
 }
 
 /// Counts each of the sides' `effects` that has no equal on the other side as uncompared. Returns whether

@@ -15,7 +15,7 @@ const MEASURED_REQUEST_COUNT: u32 = 2;
 /// The first writes of a route get whole windows, which show the late work of more of its paths on their own branches.
 const WHOLE_WINDOW_WRITE_COUNT: u32 = 8;
 /// Jobs are observed for this many call windows.
-const JOB_WINDOW_COUNT: u32 = 24;
+pub(super) const JOB_WINDOW_COUNT: u32 = 24;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct WindowPlan {

@@ -36,6 +36,9 @@ pub(crate) struct PrivateBranch {
     sessions: Mutex<Sessions>,
     /// As of the last call of `take_commits`.
     has_open_write: Cell<bool>,
+    /// The backends that had such a transaction then.
+    writer_ids: Cell<Vec<i32>>,
+    abandoned_write_count: Cell<u32>,
     monitor: ServerMonitor,
     pub usage: Arc<Usage>,
     /// Any of them may have been read.
@@ -123,6 +126,8 @@ impl PrivateBranch {
             logged_tables: tables.map(to_table).collect(),
             sessions: Mutex::new(sessions),
             has_open_write: Cell::new(false),
+            writer_ids: Cell::default(),
+            abandoned_write_count: Cell::default(),
             monitor: server.get_monitor(),
             server: Cell::new(Some(server)),
         })
@@ -160,10 +165,27 @@ impl PrivateBranch {
         let read = async {
             // In this order, a transaction that commits meanwhile is open or reported.
             self.has_open_write.set(sessions.databases[0].rows.has_uncommitted_write().await?);
-            sessions.take_commits().await
+            let has_lost_writer = self.update_writers(&sessions.databases[0]).await?;
+            let commits = sessions.take_commits().await?;
+            let is_abandoned = has_lost_writer && commits.transactions.is_empty();
+            self.abandoned_write_count.update(|count| count + u32::from(is_abandoned));
+            Ok(commits)
         };
         let commits = self.check_storage(read.await)?;
         Ok(BranchCommits { read_tables: self.logged_tables.clone(), ..commits })
+    }
+
+    /// Updates `writer_ids`, and returns whether one of their backends has exited.
+    async fn update_writers(&self, database: &Database) -> Result<bool> {
+        let old_ids = self.writer_ids.take();
+        if old_ids.is_empty() && !self.has_open_write.get() {
+            return Ok(false);
+        }
+        let query = "SELECT pid, backend_xid IS NOT NULL FROM pg_stat_get_activity(NULL)";
+        let rows =
+            database.client.query_typed(query, &[]).await.describe_sql("list the backends")?;
+        self.writer_ids.set(rows.iter().filter(|row| row.get(1)).map(|row| row.get(0)).collect());
+        Ok(old_ids.iter().any(|&id| rows.iter().all(|row| row.get::<_, i32>(0) != id)))
     }
 
     pub async fn sample_false_values(&self) -> Result<Vec<RowChange>> {
@@ -186,6 +208,10 @@ impl PrivateBranch {
 
     pub fn has_open_write(&self) -> bool {
         self.has_open_write.get()
+    }
+
+    pub fn count_abandoned_writes(&self) -> u32 {
+        self.abandoned_write_count.get()
     }
 
     fn check_storage<T>(&self, result: Result<T>) -> Result<T> {

@@ -178,6 +178,11 @@ impl SharedBranch {
         self.slot.list_indexes().any(|index| extension.has_open_write_transaction(index))
     }
 
+    pub fn count_abandoned_writes(&self) -> u32 {
+        let extension = &self.slot.server.extension;
+        self.slot.list_indexes().map(|index| extension.count_abandoned_writes(index)).sum()
+    }
+
     async fn lock_databases(&self) -> Result<MutexGuard<'_, Vec<DatabaseBranch>>> {
         self.acceptor.check_health()?;
         Ok(self.databases.lock().await)

@@ -21,8 +21,12 @@ use tokio::sync::watch;
 pub(super) use self::loader::KeyLoader;
 use crate::instance::store::redis::{KeyChange, KeyState};
 
-/// A request that trails further writes of a key sees its session's version, or the snapshot's.
-const MAX_VERSION_COUNT: usize = 32;
+/// A key keeps this many versions for repeated requests, and those that a request after the horizon can see.
+const MIN_VERSION_COUNT: usize = 32;
+/// A request that trails further versions of a key at its first execution sees its session's, or the snapshot's.
+const MAX_KEY_BYTES: usize = 16 << 20;
+/// What a version or an element needs beside its content.
+const ELEMENT_BYTES: usize = 128;
 /// A session's least recent keys beyond these are read like those of other sessions.
 const MAX_SESSION_KEY_COUNT: usize = 4096;
 /// More written keys, deleted ones included, need a new generation.
@@ -67,6 +71,8 @@ struct SideLog {
     /// These two have the key of every retained version.
     keys_by_sequence: BTreeMap<u64, StoreKey>,
     keys_by_order: BTreeMap<VersionOrder, StoreKey>,
+    /// No request that has yet to be executed began before it.
+    horizon: Timestamp,
 }
 
 /// The versions that one partition has written on one generation.
@@ -92,6 +98,8 @@ pub(super) struct KeyView {
     session: SessionKeys,
     /// No other session's version of these is visible.
     private_keys: HashSet<StoreKey>,
+    /// The shared versions that its executions have seen, which the log may have removed since. Indexed by side.
+    pinned_versions: Rc<RefCell<[HashMap<StoreKey, Rc<Version>>; 2]>>,
 }
 
 impl KeyActivity {
@@ -116,6 +124,12 @@ impl KeyActivity {
 }
 
 impl Version {
+    fn estimate_size(&self) -> usize {
+        let contents = self.state.iter().flat_map(|entry| entry.value.list_contents());
+        let sizes = contents.map(|(field, content)| field.map_or(0, <[u8]>::len) + content.len());
+        sizes.fold(ELEMENT_BYTES, |total, size| total + size + ELEMENT_BYTES)
+    }
+
     /// Whether a session whose last version is `own` may see this one instead. A collection that was
     /// written without knowledge of `own` would lack the session's elements.
     fn supersedes(&self, own: &Self) -> bool {
@@ -130,11 +144,33 @@ impl SideLog {
         self.keys_by_order.insert(version.order, key.clone());
         let create = || KeyVersions { base: old_state.clone(), versions: Vec::new() };
         let versions = &mut self.keys.entry(key.clone()).or_insert_with(create).versions;
+        // The estimate takes time in proportion to the value's size.
+        let max_count = match versions.len() < MIN_VERSION_COUNT {
+            true => MIN_VERSION_COUNT,
+            false => MAX_KEY_BYTES / version.estimate_size(),
+        };
         versions.insert(versions.partition_point(|other| other.order < version.order), version);
-        if versions.len() > MAX_VERSION_COUNT {
-            let order = versions.remove(0).order;
-            self.keys_by_sequence.remove(&order.1);
-            self.keys_by_order.remove(&order);
+        self.remove_old_versions(key, max_count);
+    }
+
+    /// Removes the versions that a later one hides from the horizon on, and the oldest beyond `max_count`.
+    fn remove_old_versions(&mut self, key: &StoreKey, max_count: usize) {
+        let Some(KeyVersions { versions, .. }) = self.keys.get_mut(key) else { return };
+        let hidden_count =
+            versions.partition_point(|it| it.order.0 < self.horizon).saturating_sub(1);
+        let kept_count = (versions.len() - hidden_count).min(max_count).max(MIN_VERSION_COUNT);
+        for version in versions.drain(..versions.len().saturating_sub(kept_count)) {
+            self.keys_by_sequence.remove(&version.order.1);
+            self.keys_by_order.remove(&version.order);
+        }
+    }
+
+    fn advance_horizon(&mut self, time: Timestamp) {
+        let old_horizon = self.horizon;
+        self.horizon = time.max(old_horizon);
+        let passed = self.keys_by_order.range((old_horizon, 0)..(self.horizon, 0));
+        for key in HashSet::from_iter(passed.map(|(_, key)| key.clone())) {
+            self.remove_old_versions(&key, usize::MAX);
         }
     }
 }
@@ -154,7 +190,13 @@ impl KeyLog {
             sequence_end: OnceCell::new(),
             session: session.clone(),
             private_keys: HashSet::default(),
+            pinned_versions: Rc::default(),
         }
+    }
+
+    /// Releases the versions that only requests which began before `time` can see.
+    pub fn advance_horizon(&self, time: Timestamp) {
+        self.sides.borrow_mut().iter_mut().for_each(|side| side.advance_horizon(time));
     }
 
     pub fn is_over_quota(&self) -> bool {
@@ -173,17 +215,32 @@ impl KeyView {
         *self.sequence_end.get_or_init(|| self.log.next_sequence.get())
     }
 
+    /// Returns the last version of `key` that precedes this view, whichever session wrote it.
+    fn find_shared_version(&self, side: Side, key: &StoreKey) -> Option<Rc<Version>> {
+        let sides = self.log.sides.borrow();
+        let versions = &sides[side as usize].keys.get(key)?.versions;
+        let earlier = &versions[..versions.partition_point(|it| it.order.0 < self.time)];
+        let retained = earlier.iter().rfind(|it| it.order.1 < self.get_sequence_end());
+        let pinned = &self.pinned_versions.borrow()[side as usize];
+        retained.into_iter().chain(pinned.get(key)).max_by_key(|it| it.order).cloned()
+    }
+
+    /// Keeps the versions that `side` has seen in an execution with `activity`, for the further executions.
+    pub fn pin_versions(&self, side: Side, activity: &KeyActivity) {
+        for key in &activity.accessed_keys {
+            if let Some(version) = self.find_shared_version(side, key) {
+                self.pinned_versions.borrow_mut()[side as usize].insert(key.clone(), version);
+            }
+        }
+    }
+
     /// Returns the visible version of `key`, or `None` if `side` has it as its services started with it.
     fn find_version(&self, side: Side, key: &StoreKey) -> Option<Rc<Version>> {
-        let (sides, own) = (self.log.sides.borrow(), self.session.0[side as usize].get(key));
-        let is_visible =
-            |it: &&Rc<Version>| it.order.0 < self.time && it.order.1 < self.get_sequence_end();
-        let shared = sides[side as usize].keys.get(key);
-        let shared = shared.and_then(|found| found.versions.iter().rfind(is_visible));
-        let shared = shared.filter(|shared| {
+        let own = self.session.0[side as usize].get(key);
+        let shared = self.find_shared_version(side, key).filter(|shared| {
             !self.private_keys.contains(key) && own.is_none_or(|own| shared.supersedes(own))
         });
-        shared.or(own).cloned()
+        shared.or_else(|| own.cloned())
     }
 
     /// Returns `None` for a key that `side` has never written.
@@ -214,7 +271,8 @@ impl KeyView {
         let mut writers = self.log.writers.subscribe();
         let wait = writers.wait_for(|it| it.first().is_none_or(|first| first.0 >= self.time));
         drop(tokio::time::timeout(timeout, wait).await);
-        Self { sequence_end: self.log.next_sequence.get().into(), ..self.clone() }
+        let pinned_versions = Rc::new(RefCell::clone(&self.pinned_versions));
+        Self { sequence_end: self.log.next_sequence.get().into(), pinned_versions, ..self.clone() }
     }
 
     /// Returns this view without other sessions' versions of those accessed keys that `is_selected`

@@ -67,6 +67,24 @@ fn a_session_keeps_its_elements_unless_a_later_write_has_seen_them() {
     assert_eq!(read_key(&view_at(&empty, 31)), create_list("ac"));
 }
 
+#[test]
+fn a_hot_key_keeps_the_versions_after_the_horizon_and_those_that_a_request_has_seen() {
+    let (log, empty) = (Rc::new(KeyLog::default()), SessionKeys::default());
+    let view_at = |time| log.create_view(&empty, Timestamp(time));
+    for time in 1..=1000 {
+        write_key(&view_at(time), time, create_text(&time.to_string()));
+    }
+    let executed = view_at(101);
+    executed.pin_versions(Side::Candidate, &create_change(0, None, None)[0]);
+    log.advance_horizon(Timestamp(501));
+    assert_eq!(read_key(&executed), create_text("100"));
+    assert_eq!(read_key(&view_at(501)), create_text("500"));
+    assert_eq!(log.sides.borrow()[0].keys_by_order.len(), 501);
+
+    write_key(&view_at(1001), 1001, create_text(&"x".repeat(MAX_KEY_BYTES)));
+    assert_eq!(log.sides.borrow()[0].keys_by_order.len(), MIN_VERSION_COUNT);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
