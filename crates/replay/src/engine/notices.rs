@@ -75,6 +75,12 @@ pub(super) struct OtherPartitions {
     results: HashMap<CaptureId, Rc<EarlyResult>>,
 }
 
+impl Attachment {
+    pub fn has_shared_difference(&self) -> bool {
+        self.differences.iter().any(|dated| dated.is_shared)
+    }
+}
+
 impl Notice {
     pub fn encode(&self) -> (CaptureId, Vec<u8>) {
         let bytes = postcard::to_stdvec(&(FORMAT_VERSION, self)).expect("a Vec takes every write");

@@ -1,19 +1,24 @@
 //! The sessions that a run with `mismatches_of` replays.
 
 use foldhash::HashSet;
-use shadowtee_capture::SessionId;
+use shadowtee_capture::{CaptureId, RunId, SessionId, Timestamp};
 use shadowtee_cluster::ControllerError;
 use shadowtee_verdict::VerdictKind;
 
 use super::Partition;
 use crate::ReplayError;
+use crate::engine::Attachment;
 use crate::run_log::retry_call;
 
 impl Partition {
-    /// Returns the sessions that had a mismatch in the earlier run, at least those of this partition, or
-    /// `None` if the run replays every session.
+    /// Returns the sessions that had a mismatch in the earlier run or wrote a row that it can depend on, at least
+    /// those of this partition. Returns `None` if the run replays every session.
     pub(super) async fn fetch_selection(&self) -> Result<Option<HashSet<SessionId>>, ReplayError> {
         let Some(id) = self.context.run.spec.mismatches_of else { return Ok(None) };
+        // Any request can have written a Redis key that a mismatch has read, and no verdict names those.
+        if self.context.run.spec.database.as_ref().is_some_and(|it| !it.redis_stores.is_empty()) {
+            return Ok(None);
+        }
         let earlier_run = loop {
             match self.context.host.controller.get_run(Some(id)).await {
                 Ok(run) => break run,
@@ -28,11 +33,33 @@ impl Partition {
         let (client, range) = (&self.log.client, earlier_run.get_range());
         let mut scan =
             retry_call(async || client.scan_verdicts(id, partitions.clone(), range).await).await?;
-        let mut sessions = HashSet::default();
+        let (mut sessions, writer_ids) =
+            (HashSet::default(), self.fetch_writer_ids(id, range.after).await?);
         while let Some((_, verdicts)) = retry_call(async || scan.read_page().await).await? {
-            let mismatches = verdicts.iter().filter(|it| it.kind == VerdictKind::Mismatch);
-            sessions.extend(mismatches.map(|verdict| verdict.session));
+            let selected = (verdicts.iter()).filter(|it| {
+                it.kind == VerdictKind::Mismatch || writer_ids.contains(&it.capture_id)
+            });
+            sessions.extend(selected.map(|verdict| verdict.session));
         }
         Ok(Some(sessions))
+    }
+
+    /// Returns the requests of `run` after `time` that have left a difference which other sessions see.
+    async fn fetch_writer_ids(
+        &self,
+        run: RunId,
+        time: Timestamp,
+    ) -> Result<HashSet<CaptureId>, ReplayError> {
+        let (mut reader, mut ids) =
+            (self.log.client.create_attachment_reader(run, time), HashSet::default());
+        loop {
+            let page = retry_call(async || reader.read_page().await).await?;
+            ids.extend(page.attachments.into_iter().filter_map(|(id, bytes)| {
+                Attachment::decode(&self.context, bytes).has_shared_difference().then_some(id)
+            }));
+            if page.partitions.is_some() {
+                return Ok(ids);
+            }
+        }
     }
 }
