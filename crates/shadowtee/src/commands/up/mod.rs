@@ -3,11 +3,12 @@
 mod health;
 mod nodes;
 
+use std::fs::File;
 use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use shadowtee_capture::RunId;
 use shadowtee_cluster::{ControllerError, Settings};
@@ -60,6 +61,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         ensure!(!is_missing, "{} has no [{role}.NAME] section", config_path.display());
     }
     let settings = load_settings(&admin.config)?;
+    let _lock = lock_data_directory(&admin.config.cluster.data_directory)?;
     let shutdown = listen_for_shutdown()?;
     let mut nodes = Nodes::spawn(&admin.config, &config_path, admin.config.list_nodes())?;
     let supervise = async {
@@ -126,6 +128,17 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     nodes.stop().await;
     result.map(|()| ExitCode::SUCCESS)
+}
+
+/// A second `up` would take the first one's healthy nodes for its own.
+fn lock_data_directory(directory: &Path) -> anyhow::Result<File> {
+    let path = directory.join("up.lock");
+    let file = std::fs::create_dir_all(directory).and_then(|()| File::create(&path));
+    let file = file.with_context(|| format!("cannot create {}", path.display()))?;
+    file.try_lock().with_context(|| {
+        format!("cannot lock {}; is another `shadowtee up` running?", path.display())
+    })?;
+    Ok(file)
 }
 
 fn starts_run(admin: &Admin, no_run: bool) -> bool {
