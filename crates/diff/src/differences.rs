@@ -115,7 +115,9 @@ impl Scope<'_> {
         // Only a field that the candidate invented can contain something that was never masked.
         let mut shown_field = match kind {
             DifferenceKind::Extra | DifferenceKind::Refused => {
-                scrub_and_truncate(self.masker(), &[], field, MAX_FIELD_BYTES)
+                // The run stores its rules anyway, and a report matches them against this name.
+                let patterns = Vec::from_iter(self.settings.rules.list_fields().map(str::as_bytes));
+                scrub_and_truncate(self.masker(), &patterns, field, MAX_FIELD_BYTES)
             }
             _ => field[..field.floor_char_boundary(MAX_FIELD_BYTES)].into(),
         };

@@ -67,6 +67,10 @@ impl Rules {
         Self(rules.iter().map(to_rule).collect())
     }
 
+    pub(crate) fn list_fields(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().map(|rule| &*rule.config.field)
+    }
+
     /// Whether an array on `route` may be unordered.
     pub(crate) fn has_unordered_array(&self, route: &str) -> bool {
         self.0.iter().any(|rule| {

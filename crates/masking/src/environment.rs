@@ -96,16 +96,20 @@ fn list_fragments<'a>(part: &'a str, output: &str) -> Vec<&'a str> {
 }
 
 /// Lists `line`, and the parts that a service is likely to parse from it: the items of a list, the values
-/// of its parameters or JSON members, and a URL's password.
+/// of its parameters or JSON members, and a URL's password and path segments.
 fn list_parts(line: &str) -> impl Iterator<Item = &str> {
     let is_separator = |symbol: char| symbol.is_whitespace() || ",;&?\"'".contains(symbol);
     let parts = line.split(is_separator).flat_map(|item| {
         let user_info = item.split_once("://").and_then(|(_, rest)| rest.rsplit_once('@'));
         let password = user_info.and_then(|(user_info, _)| user_info.rsplit(':').next());
+        let address = item.split_once("://").into_iter();
+        let segments = address.flat_map(|(_, rest)| rest.split('/').skip(1));
         [Some(item), item.split_once('=').map(|(_, value)| value), password]
+            .into_iter()
+            .flatten()
+            .chain(segments)
     });
     parts
-        .flatten()
         .filter(move |part| *part != line && part.len() >= MIN_HIDDEN_LENGTH && !is_word(part))
         .chain([line])
 }

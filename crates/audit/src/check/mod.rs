@@ -243,12 +243,14 @@ impl Checker {
         let own_keys = [sample.table.name.name.clone(), column.name.clone()];
         self.joins.add_field(&(name, masker.action()), &own_keys);
         let (rows, owner) = (list_fields(&mut masker, column, values), classify_table(&table));
+        let (schema, name) = sample.table.find_rule_table(&self.masker, &column.name);
+        let rule_table = format_table_name(schema, name);
         for leaf in rows.iter().flat_map(|row| &row.leaves) {
             let name = format!("{table}.{}", format_scrubbed_selector(&leaf.keys));
             if leaf.action == Action::Keep
                 && let Some(finding) =
                     kept::check_kept_value(&name, owner, true, &leaf.keys, &leaf.value)
-                && !self.masker.policy().is_column_reviewed(&table, &leaf.raw_keys)
+                && !self.masker.policy().is_column_reviewed(&rule_table, &leaf.raw_keys)
             {
                 self.findings.insert(finding);
             }
@@ -259,18 +261,21 @@ impl Checker {
         }
     }
 
-    fn check_foreign_keys(&mut self, table: &Table) {
+    fn check_foreign_keys(&mut self, table: &Table, database: &DatabaseSample) {
         for constraint in &table.constraints {
             let ConstraintKind::ForeignKey { table: other_table, columns } = &constraint.kind
             else {
                 continue;
             };
             for (own_name, other_name) in constraint.columns.iter().zip(columns) {
-                let describe = |QualifiedName { schema, name }: &QualifiedName, column: &str| {
+                let describe = |name: &QualifiedName, column: &str| {
+                    let sample = database.tables.iter().find(|it| it.table.name == *name);
+                    let (schema, rule_table) = sample.map_or((&*name.schema, &*name.name), |it| {
+                        it.table.find_rule_table(&self.masker, column)
+                    });
                     let text = ColumnType::Text { max_length: None };
-                    let action =
-                        self.masker.create_column_masker(schema, name, column, text).action();
-                    (format!("{}.{column}", format_table_name(schema, name)), action)
+                    let masker = self.masker.create_column_masker(schema, rule_table, column, text);
+                    (format!("{}.{column}", get_policy_name(name)), masker.action())
                 };
                 let (own, own_action) = describe(&table.name, own_name);
                 let (other, action) = describe(other_table, other_name);
@@ -291,7 +296,7 @@ impl Checker {
             sample
                 .list_columns()
                 .for_each(|(column, values)| self.check_column(sample, column, values));
-            self.check_foreign_keys(&sample.table);
+            self.check_foreign_keys(&sample.table, database);
         }
         for UnusedRule { section, selector } in self.usage.list_unused_table_rules() {
             let message = match selector {

@@ -46,6 +46,7 @@ fn a_printed_part_of_a_value_is_replaced_too() {
     for value in [
         "correct-horse,battery-staple",
         "postgres://postgres:correct-horse@db.test/shop",
+        "https://hooks.test/services/correct-horse",
         "host=localhost password=correct-horse",
         "https://api.test/v1?key=correct-horse&mode=production",
         r#"{"client_id":"correct-horse"}"#,

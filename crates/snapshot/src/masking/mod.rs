@@ -29,12 +29,17 @@ impl Table {
         column: &str,
         column_type: ColumnType,
     ) -> ColumnMasker {
+        let (schema, name) = self.find_rule_table(masker, column);
+        masker.create_column_masker(schema, name, column, column_type)
+    }
+
+    /// Returns the schema and the name of the table whose rules apply to `column`.
+    pub fn find_rule_table(&self, masker: &Masker, column: &str) -> (&str, &str) {
         fn split_name(name: &QualifiedName) -> (&str, &str) {
             (&name.schema, &name.name)
         }
         let ancestors = self.ancestors.iter().map(split_name);
-        let (schema, name) = masker.find_rule_table(split_name(&self.root_name), ancestors, column);
-        masker.create_column_masker(schema, name, column, column_type)
+        masker.find_rule_table(split_name(&self.root_name), ancestors, column)
     }
 }
 
