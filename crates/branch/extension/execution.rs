@@ -186,8 +186,9 @@ pub fn end_transaction(has_committed: bool) {
     let is_reported = HAS_REPORTED_ENTRIES.take() && has_committed;
     let (is_write, is_serializable) = (FIRST_ENTRY_INDEX.take().is_some(), IS_SERIALIZABLE.take());
     LAST_STATEMENT_ID.set(0);
-    let (branch, is_abandoned) =
-        (execution.branch, is_write && !has_committed && unsafe { pg::proc_exit_inprogress });
+    // SAFETY: A backend has one thread.
+    let is_abandoned = is_write && !has_committed && unsafe { pg::proc_exit_inprogress };
+    let branch = execution.branch;
     with_lock(branch, || {
         if execution.is_current() {
             branch.abandoned_write_count.fetch_add(is_abandoned.into(), Release);
