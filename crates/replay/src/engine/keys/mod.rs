@@ -36,6 +36,8 @@ const MAX_KEY_COUNT: usize = 1 << 20;
 pub(super) type StoreKey = (usize, Key);
 /// When production answered the request that wrote a version, and the version's sequence number.
 type VersionOrder = (Timestamp, u64);
+/// One version of each key, indexed by side.
+type SideVersions = [HashMap<StoreKey, Rc<Version>>; 2];
 
 /// What one execution has left in a key.
 pub(super) struct Version {
@@ -54,9 +56,9 @@ pub(super) struct KeyActivity {
     changes: Vec<(usize, KeyChange)>,
 }
 
-/// The last version of each key that a session has written, indexed by side.
+/// The last version of each key that a session has written.
 #[derive(Clone, Default)]
-pub(crate) struct SessionKeys(Rc<[HashMap<StoreKey, Rc<Version>>; 2]>);
+pub(crate) struct SessionKeys(Rc<SideVersions>);
 
 struct KeyVersions {
     /// The key's state before its first version.
@@ -98,8 +100,8 @@ pub(super) struct KeyView {
     session: SessionKeys,
     /// No other session's version of these is visible.
     private_keys: HashSet<StoreKey>,
-    /// The shared versions that its executions have seen, which the log may have removed since. Indexed by side.
-    pinned_versions: Rc<RefCell<[HashMap<StoreKey, Rc<Version>>; 2]>>,
+    /// The shared versions that its executions have seen, which the log may have removed since.
+    pinned_versions: Rc<RefCell<SideVersions>>,
 }
 
 impl KeyActivity {
