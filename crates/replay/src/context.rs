@@ -27,6 +27,7 @@ use tokio::sync::Notify;
 
 use crate::cleared_booleans::ClearedBooleans;
 use crate::credentials::{ReplayTime, TokenSigner};
+use crate::engine::PartitionDifferences;
 use crate::intake::RecordedRequest;
 use crate::measurements::Measurements;
 use crate::recordings::UncorrelatedRecordings;
@@ -46,6 +47,7 @@ pub(crate) struct RunContext {
     pub name: String,
     /// The slots of its partition, if it has one.
     pub slots: Cell<Option<shadowtee_capture::SlotRange>>,
+    pub differences: RefCell<PartitionDifferences>,
     pub masker: Masker,
     pub comparator: Comparator,
     pub measurements: Arc<Measurements>,
@@ -144,6 +146,7 @@ impl RunContext {
         Ok(Rc::new(Self {
             name: name.into(),
             slots: Cell::default(),
+            differences: RefCell::default(),
             decoder: RefCell::new(host.log.create_decoder()?),
             declared_hosts: DeclaredHosts::new(&masker, &run.spec.egress),
             boolean_masker: RefCell::new(masker.clone()),

@@ -1,40 +1,31 @@
-//! The candidate's differences from production's rows, and their form in the log.
+//! The candidate's differences from production's rows.
 //!
 //! They are committed with the verdict of their request, so a partition's next owner can restore them,
 //! and other partitions can read the shared ones.
 
+mod attachment;
+mod fetch;
+
 use std::cell::LazyCell;
 use std::iter::repeat;
-use std::rc::Rc;
-use std::sync::Arc;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{
-    GenerationId, RecordHeader, RowChange, RowOperation, TableSchema, Timestamp,
-};
+use shadowtee_capture::{RowChange, RowOperation, TableSchema, Timestamp};
 use shadowtee_diff::{Comparator, EffectSelection, RowDifference};
 use shadowtee_state::{ChangeHistory, State};
 use shadowtee_verdict::Side;
-use tokio::time::{Instant, sleep};
 
-use super::Engine;
+pub(crate) use self::attachment::Attachment;
+pub(super) use self::fetch::precedes_differences;
 use super::commits::Counterparts;
-use super::notices::EarlyResult;
 use super::own_identifiers::list_generated_values;
 use super::pair::Execution;
-use super::patch::{Position, get_change, split_difference};
-use crate::ReplayError;
-use crate::context::RunContext;
-use crate::profile::attribute_to;
-use crate::run_log::retry_call;
+use super::patch::{Position, RowPatch, get_change, split_difference};
 
-const FORMAT_VERSION: u8 = 1;
 /// More late transactions of one request take effect together.
 const MAX_LATE_PART_COUNT: usize = 16;
-/// The log refuses a commit above 48 MiB, and a commit also has up to 4 MiB of other requests.
-const MAX_ATTACHMENT_BYTES: usize = 32 << 20;
-const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// When a difference took effect, in terms that do not depend on a generation.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -54,35 +45,87 @@ pub(super) struct DatedDifference {
     pub is_shared: bool,
     /// False if production's row has a generated key that is not known.
     pub is_keyed: bool,
-    /// The `origin` of the shared rows that got it first.
+    /// Identifies a shared difference to the partition that has made it.
     pub origin: u64,
+    /// The shared row that the first private difference of a row continues.
+    pub base: Option<RowPatch>,
+    /// The columns whose write is an increment. `None` stands for all integer columns.
+    pub counter_columns: Option<Vec<String>>,
 }
 
-/// What is committed with a verdict, from the first difference of its session on.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Attachment {
-    pub(super) differences: Vec<DatedDifference>,
-    /// The session's values after the request.
-    pub sequence_offset: u64,
-    pub is_incomplete: bool,
-    /// The tables in which the request, on a generation's snapshot, has left values that production's rows lack.
-    pub diverged_tables: Vec<(GenerationId, Arc<TableSchema>)>,
+impl DatedDifference {
+    pub fn new(date: Date, difference: RowDifference, is_shared: bool) -> Self {
+        Self {
+            date,
+            difference,
+            is_shared,
+            is_keyed: true,
+            origin: 0,
+            base: None,
+            counter_columns: None,
+        }
+    }
 }
 
 impl Date {
+    /// Dates a write without a counterpart in production, of a request that was in flight during `interval` and ran on
+    /// `state`. The latest time of that state orders it after its session's writes that the change log lacked.
+    pub fn for_state(history: &ChangeHistory, state: State, interval: Range<Timestamp>) -> Self {
+        let last = state.checked_sub(1).and_then(|index| history.get_transaction(index));
+        let last = last.filter(|_| history.find_state(interval.start) != state);
+        Self::Request {
+            state: last.map_or(interval.start, |it| it.timestamp),
+            response: interval.end,
+        }
+    }
+
+    /// Dates a write of a request that was in flight during `interval`, if the change log lacks it after `log_end`.
+    pub fn for_unlogged_write(log_end: Timestamp, interval: Range<Timestamp>) -> Self {
+        let response = interval.end.max(log_end + Duration::from_nanos(1));
+        Self::Request { state: interval.start.max(log_end), response }
+    }
+
     /// Returns the time from which requests see the difference.
     pub fn get_time(self) -> Timestamp {
         let (Self::Commit(time) | Self::Request { response: time, .. }) = self;
         time
     }
 
-    pub fn find_position(self, history: &ChangeHistory) -> Position {
-        let (state, time) = match self {
+    /// Orders the dates as production's commits are ordered, whatever the errors of the clocks.
+    fn get_commit_order(self) -> (Timestamp, Timestamp) {
+        match self {
             Self::Commit(timestamp) => (timestamp, Timestamp::default()),
             Self::Request { state, response } => (state, response),
-        };
-        Position { state: history.find_state(state), time }
+        }
     }
+}
+
+/// Returns the first position at which a write of the request that ended at `response` on `state` is visible. That
+/// request itself does not see it when it is executed again.
+pub(super) fn get_position_after(state: State, response: Timestamp) -> Position {
+    Position { state, time: response + Duration::from_nanos(1) }
+}
+
+/// Sorts logged `differences` into commit order, and gives each its position in `history`.
+pub(super) fn place_differences(
+    history: &ChangeHistory,
+    mut differences: Vec<DatedDifference>,
+) -> impl Iterator<Item = (Position, DatedDifference)> {
+    differences.sort_by_key(|dated| dated.date.get_commit_order());
+    let mut previous = Position::default();
+    differences.into_iter().map(move |dated| {
+        let state = history.find_state(dated.date.get_commit_order().0);
+        let position = match dated.date {
+            Date::Commit(_) if state > history.first_state() => {
+                Position { state, ..Position::default() }
+            }
+            // All dates before the history have its first state, so only the time orders them.
+            Date::Commit(time) => Position { state, time },
+            Date::Request { response, .. } => get_position_after(state, response),
+        };
+        previous = previous.max(position);
+        (previous, dated)
+    })
 }
 
 /// Splits the `effects` of `execution` into those before the response's first timer, and each later transaction.
@@ -182,12 +225,8 @@ pub(super) fn list_differences(
                 (Position { state: index + 1, ..Position::default() }, Date::Commit(timestamp))
             }
             None => {
-                let timestamp = state.checked_sub(1).and_then(get_timestamp);
-                let date = Date::Request {
-                    state: timestamp.unwrap_or(response - capture.latency),
-                    response,
-                };
-                (Position { state, time: response }, date)
+                let date = Date::for_state(history, state, response - capture.latency..response);
+                (get_position_after(state, response), date)
             }
         };
         for difference in split_difference(difference) {
@@ -197,7 +236,8 @@ pub(super) fn list_differences(
             let is_keyed = index.is_some()
                 || matches!(difference, RowDifference::Extra(_))
                 || !generates_key(get_change(&difference));
-            let dated = DatedDifference { date, difference, is_shared, is_keyed, origin: 0 };
+            let dated =
+                DatedDifference { is_keyed, ..DatedDifference::new(date, difference, is_shared) };
             differences.push((position, dated));
         }
     }
@@ -212,129 +252,4 @@ pub(super) fn generates_key(change: &RowChange) -> bool {
 /// Whether a patch can express the change in `difference`.
 pub(super) fn is_expressible(difference: &RowDifference) -> bool {
     !matches!(get_change(difference).operation, RowOperation::Truncate | RowOperation::Omitted)
-}
-
-impl Attachment {
-    /// Returns one with the contents of both. `later` was taken for the same request.
-    pub fn merge(mut self, later: Self) -> Self {
-        self.differences.extend(later.differences);
-        self.diverged_tables.extend(later.diverged_tables);
-        self.sequence_offset = self.sequence_offset.max(later.sequence_offset);
-        self.is_incomplete |= later.is_incomplete;
-        self
-    }
-
-    /// Whether it says more than that its session has had a difference.
-    pub fn has_changes(&self) -> bool {
-        self.is_incomplete || !self.differences.is_empty() || !self.diverged_tables.is_empty()
-    }
-
-    /// The candidate may have written a secret of its environment to a row, so the result is encrypted.
-    pub fn encode(self, context: &RunContext) -> Vec<u8> {
-        context.host.key.encrypt_bytes(self.serialize_within(MAX_ATTACHMENT_BYTES))
-    }
-
-    /// Beyond `max_bytes`, it is incomplete. It then has only the shared differences, if those fit.
-    fn serialize_within(mut self, max_bytes: usize) -> Vec<u8> {
-        loop {
-            let bytes =
-                postcard::to_stdvec(&(FORMAT_VERSION, &self)).expect("a Vec takes every write");
-            if bytes.len() <= max_bytes || self.differences.is_empty() {
-                return bytes;
-            }
-            let has_private_differences = self.differences.iter().any(|it| !it.is_shared);
-            self.differences.retain(|it| it.is_shared && has_private_differences);
-            self.is_incomplete = true;
-        }
-    }
-
-    /// Returns an incomplete attachment if `bytes` have another format.
-    pub fn decode(context: &RunContext, bytes: Vec<u8>) -> Self {
-        let decode = |bytes: Vec<u8>| match bytes.split_first()? {
-            (&FORMAT_VERSION, rest) => postcard::from_bytes(rest).ok(),
-            _ => None,
-        };
-        let attachment = context.host.key.decrypt_bytes(bytes).and_then(decode);
-        attachment.unwrap_or_else(Self::create_incomplete)
-    }
-
-    fn create_incomplete() -> Self {
-        Self { is_incomplete: true, ..Self::default() }
-    }
-}
-
-/// Returns how many of `requests` have a verdict, and their attachments. They have one slot. Another partition
-/// may still be executing them, as before a split or a rotation of the cookie.
-async fn fetch_committed(
-    context: &RunContext,
-    requests: &[RecordHeader],
-) -> Result<(usize, Vec<Attachment>), ReplayError> {
-    let (log, run) = (&context.host.log, &context.run);
-    let deadline = Instant::now() + run.spec.replay.max_lag;
-    loop {
-        let found = retry_call(async || log.find_outcomes(run.id, requests).await).await?;
-        if found.is_complete {
-            let attachments = found.attachments.into_iter();
-            let attachments = attachments.map(|(_, bytes)| Attachment::decode(context, bytes));
-            return Ok((found.verdicts.len(), attachments.collect()));
-        }
-        if Instant::now() >= deadline {
-            return Ok((0, vec![Attachment::create_incomplete()]));
-        }
-        attribute_to("wait_other_commit", sleep(COMMIT_POLL_INTERVAL)).await;
-    }
-}
-
-/// Whether the verdict of `request` shows that its session had no difference until then.
-pub(super) async fn precedes_differences(
-    context: &RunContext,
-    request: RecordHeader,
-) -> Result<bool, ReplayError> {
-    let (verdict_count, attachments) = fetch_committed(context, &[request]).await?;
-    Ok(verdict_count > 0 && attachments.is_empty())
-}
-
-/// What a session's earlier requests in one run have left.
-#[derive(Default)]
-pub(super) struct SessionAttachments {
-    /// Those of the committed verdicts, in order.
-    pub committed: Vec<Attachment>,
-    /// The requests whose verdicts other partitions have not committed yet, in order.
-    pub uncommitted: Vec<Rc<EarlyResult>>,
-}
-
-impl Engine {
-    /// Waits for `requests`, which have one slot. Returns the results of the last ones if those are not committed.
-    async fn wait_for_results(&self, requests: &[RecordHeader]) -> Vec<(usize, Rc<EarlyResult>)> {
-        match &self.notice_feed {
-            Some(feed) => feed.wait_for_results(requests).await,
-            None => Vec::new(),
-        }
-    }
-
-    /// Returns what `requests` have left, which are the earlier ones of a session in this run, in order.
-    pub(super) async fn fetch_attachments(
-        &self,
-        requests: &[RecordHeader],
-    ) -> Result<SessionAttachments, ReplayError> {
-        let (mut found, mut committed_requests) = (SessionAttachments::default(), Vec::new());
-        let mut may_have_differences = false;
-        for chunk in requests.chunk_by(|left, right| left.slot == right.slot) {
-            let results = self.wait_for_results(chunk).await;
-            let committed = &chunk[..results.first().map_or(chunk.len(), |it| it.0)];
-            // From a session's first difference on, each of its verdicts has an attachment.
-            may_have_differences =
-                results.last().is_none_or(|it| it.1.attachment.borrow().is_some());
-            found.uncommitted.extend(results.into_iter().map(|it| it.1));
-            committed_requests.extend((!committed.is_empty()).then_some(committed));
-        }
-        let Some(last) = requests.last().filter(|_| may_have_differences) else { return Ok(found) };
-        if found.uncommitted.is_empty() && precedes_differences(&self.context, *last).await? {
-            return Ok(found);
-        }
-        for chunk in committed_requests {
-            found.committed.extend(fetch_committed(&self.context, chunk).await?.1);
-        }
-        Ok(found)
-    }
 }

@@ -250,8 +250,7 @@ mod tests {
     fn build_attachment(difference_count: usize) -> Attachment {
         let (date, difference) =
             (Date::Commit(Timestamp(1)), RowDifference::Extra(create_change("", "1 0 new")));
-        let dated =
-            DatedDifference { date, difference, is_shared: true, is_keyed: true, origin: 1 };
+        let dated = DatedDifference::new(date, difference, true);
         Attachment { differences: vec![dated; difference_count], ..Attachment::default() }
     }
 

@@ -13,8 +13,7 @@ use shadowtee_capture::{RowChange, RowOperation, TableSchema, Timestamp};
 use shadowtee_diff::RowDifference;
 use shadowtee_state::{PatchOperation, State};
 
-use self::row::RowPatch;
-pub(super) use self::row::{get_row_values, has_key};
+pub(super) use self::row::{RowPatch, get_row_values, has_key};
 use self::row_history::RowHistory;
 
 /// A hash of a row's table and key. Without a key, it covers all values.
@@ -140,11 +139,14 @@ impl Patch {
         }
     }
 
-    /// Like [`Self::copy_row`], but only with the fold at `position`.
-    pub fn copy_folded_row(&mut self, source: &Self, id: RowId, position: Position) {
-        if let Some(source) = source.rows.get(&id) {
-            self.get_or_insert_row(id).reset(source.get_patch(position).clone());
-        }
+    /// Returns the fold of the differences of the row `id` through `position`.
+    pub fn get_row(&self, id: RowId, position: Position) -> Option<&RowPatch> {
+        Some(self.rows.get(&id)?.get_patch(position))
+    }
+
+    /// Gives the row `id` the fold `patch` at every position.
+    pub fn set_row(&mut self, id: RowId, patch: RowPatch) {
+        self.get_or_insert_row(id).reset(patch);
     }
 
     /// Whether [`Self::list_operations`] has the same result for `other`, apart from the order and the operations

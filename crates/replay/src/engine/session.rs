@@ -1,20 +1,23 @@
 //! What a session's executed requests leave for its next ones. It does no I/O.
 
+mod differences;
+
 use std::rc::Rc;
 
 use foldhash::{HashMap, HashSet};
 use shadowtee_capture::{CaptureId, RowChange, RowOperation, Timestamp};
-use shadowtee_diff::{Production, RowDifference, SessionIdentifiers};
+use shadowtee_diff::{Production, SessionIdentifiers};
 use shadowtee_state::{ChangeHistory, PatchOperation, State};
 use shadowtee_verdict::{InconclusiveReason, Side};
 
-use super::differences::{Attachment, DatedDifference, generates_key, is_expressible};
+use self::differences::SessionDifferences;
+use super::differences::Attachment;
 use super::execution_reads::ExecutionReads;
 use super::fallback::SnapshotSession;
 use super::keys::SessionKeys;
 use super::notices::EarlyResult;
 use super::own_identifiers::DerivedValues;
-use super::patch::{Patch, Position, RowId, get_change, identify_row};
+use super::patch::{Patch, Position, RowId, identify_row};
 use super::pending::PendingRequests;
 use super::pool::Processes;
 use super::shared_rows::SharedRows;
@@ -26,23 +29,6 @@ const MAX_ROW_COUNT: usize = 4096;
 /// How many requests' derived values a session keeps, both in use and unused.
 const MAX_DERIVED_COUNT: usize = 32;
 const MAX_SIGNATURE_COUNT: usize = 256;
-
-/// The candidate's differences from production's rows.
-#[derive(Clone, Default)]
-struct Differences {
-    patch: Patch,
-    /// The rows that have a difference which other sessions do not see.
-    private_rows: HashSet<RowId>,
-    /// Those that are not in the log yet, each with the end of its request.
-    unsaved: Vec<(Timestamp, DatedDifference)>,
-    /// Set once it has made a request that the change log did not cover. Those are not in `patch`.
-    deferred: Option<Vec<DatedDifference>>,
-    /// The end of the first request whose verdict has an attachment. Each further verdict has one too.
-    stored_from: Option<Timestamp>,
-    is_incomplete: bool,
-    /// Its requests in other partitions that may still add late writes, and how many of their differences it has.
-    unfinished: Vec<(Rc<EarlyResult>, usize)>,
-}
 
 /// Where a session's requests have left something in the memory of a service.
 #[derive(Clone, Default)]
@@ -65,7 +51,7 @@ pub(super) struct Placement {
 #[derive(Clone, Default)]
 pub(crate) struct SessionMemory {
     pub(super) placement: Placement,
-    differences: Differences,
+    pub(super) differences: SessionDifferences,
     /// Indexed by side. The writes that production's rows do not represent.
     writes: [Patch; 2],
     has_inexpressible_write: bool,
@@ -92,6 +78,8 @@ pub(crate) struct SessionMemory {
     pub(super) has_omitted_writes: bool,
     /// Like [`super::Engine::keeps_repeated_writes`], during the attempt that decides that.
     pub(super) keeps_repeated_writes: bool,
+    /// The start of the earlier request that is being repeated.
+    pub(super) repeated_start: Option<Timestamp>,
     /// Present once one of its requests has used a stale table.
     pub(super) on_snapshot: Option<Rc<SnapshotSession>>,
 }
@@ -176,16 +164,21 @@ impl SessionMemory {
 
     /// Returns for each side the session's differences and the rows `ids` of `shared`.
     pub(super) fn collect_rows(&self, shared: &SharedRows, ids: &[RowId]) -> [Patch; 2] {
-        let Differences { patch, private_rows, .. } = &self.differences;
-        let mut patches = [Patch::default(), Patch::default()];
-        for (patch, source) in patches.iter_mut().zip(&shared.patches) {
-            ids.iter().for_each(|&id| patch.copy_row(source, id));
+        let SessionDifferences { patch, private_rows, log_end, .. } = &self.differences;
+        let (mut patches, own_ids) = ([Patch::default(), Patch::default()], patch.list_row_ids());
+        for &id in ids.iter().chain(&own_ids) {
+            let is_private = private_rows.contains(&id);
+            let is_shared = !is_private && shared.copy_row(&mut patches, id, *log_end);
+            // A shared row also has other sessions' later changes, which may have removed it.
+            if is_private || !is_shared && !shared.has_all_sessions() {
+                patches[Side::Candidate as usize].copy_row(patch, id);
+            }
         }
-        let shared = &shared.patches[Side::Candidate as usize];
-        for id in patch.list_row_ids() {
-            // The shared row also has other sessions' later changes.
-            let is_shared = !private_rows.contains(&id) && shared.has_row(id);
-            patches[Side::Candidate as usize].copy_row(if is_shared { shared } else { patch }, id);
+        // A repeated request must not find the rows that it has inserted, such as its idempotency key.
+        for id in
+            self.repeated_start.into_iter().flat_map(|it| self.differences.list_insertions(it))
+        {
+            patches[Side::Candidate as usize].remove_row(id);
         }
         patches
     }
@@ -248,126 +241,10 @@ impl SessionMemory {
         }
     }
 
-    /// Adds `dated`, also to `shared` if other sessions see it. Returns false if it leaves equal rows equal.
-    fn apply_difference(
-        &mut self,
-        shared: &mut SharedRows,
-        position: Position,
-        dated: &mut DatedDifference,
-    ) -> bool {
-        let (own, difference) = (&mut self.differences, &dated.difference);
-        own.is_incomplete |= own.patch.row_count() >= MAX_ROW_COUNT || !is_expressible(difference);
-        if !is_expressible(difference) {
-            return false;
-        }
-        let (change, source) = (get_change(difference), &shared.patches[Side::Candidate as usize]);
-        let id = identify_row(change);
-        // Two sessions that were executed at the same time have drawn the same key.
-        let is_conflict = matches!(difference, RowDifference::Extra(_))
-            && generates_key(change)
-            && source.has_row(id);
-        shared.is_incomplete |= is_conflict && dated.is_shared;
-        dated.is_shared &= !is_conflict && !own.private_rows.contains(&id);
-        if !own.private_rows.contains(&id) && !is_conflict && !own.is_incomplete {
-            own.patch.copy_folded_row(source, id, position);
-        }
-        let is_own = !own.is_incomplete && own.patch.add_difference(position, difference);
-        if is_own && !dated.is_shared {
-            own.private_rows.insert(id);
-        }
-        (dated.is_shared && shared.add_difference(Side::Candidate, position, difference)) || is_own
-    }
-
-    /// Adds the `differences` of the request that ended at `time`.
-    pub(super) fn add_differences(
-        &mut self,
-        shared: &mut SharedRows,
-        differences: Vec<(Position, DatedDifference)>,
-        time: Timestamp,
-    ) {
-        for (position, mut dated) in differences {
-            dated.origin = shared.origin;
-            if self.apply_difference(shared, position, &mut dated) {
-                self.differences.unsaved.push((time, dated));
-            }
-        }
-    }
-
-    /// Keeps the `differences` of a request that the change log does not cover, until it covers a later one.
-    pub(super) fn defer_differences(
-        &mut self,
-        origin: u64,
-        differences: Vec<(Position, DatedDifference)>,
-        time: Timestamp,
-    ) {
-        let own = &mut self.differences;
-        let deferred = own.deferred.get_or_insert_default();
-        for (_, mut dated) in differences {
-            dated.origin = origin;
-            if deferred.len() < MAX_ROW_COUNT {
-                own.unsaved.push((time, dated.clone()));
-                deferred.push(dated);
-            } else {
-                own.is_incomplete = true;
-            }
-        }
-    }
-
-    pub(super) fn has_deferred_differences(&self) -> bool {
-        self.differences.deferred.is_some()
-    }
-
-    /// Lets production's rows replace the writes that the session made while the change log was stalled.
-    pub(super) fn resume_following(&mut self, shared: &mut SharedRows, history: &ChangeHistory) {
-        let Some(deferred) = self.differences.deferred.take() else { return };
-        (self.writes, self.identifiers, self.has_inexpressible_write) = Default::default();
-        self.placement.is_incomplete = true;
-        self.restore_differences(shared, history, deferred, |_| false);
-    }
-
-    /// `is_imported` tells the differences that `shared` has already.
-    fn restore_differences(
-        &mut self,
-        shared: &mut SharedRows,
-        history: &ChangeHistory,
-        differences: Vec<DatedDifference>,
-        is_imported: impl Fn(&DatedDifference) -> bool,
-    ) {
-        for mut dated in differences {
-            self.differences.is_incomplete |= !dated.is_keyed;
-            let position = dated.date.find_position(history);
-            if is_imported(&dated) {
-                dated.is_shared = !shared.is_conflict(identify_row(get_change(&dated.difference)));
-                self.apply_difference(&mut SharedRows::default(), position, &mut dated);
-            } else {
-                self.apply_difference(shared, position, &mut dated);
-            }
-        }
-    }
-
-    /// Folds the differences that every execution from `horizon` on sees.
-    pub(super) fn remove_obsolete(&mut self, horizon: Position) {
-        let Differences { patch, private_rows, .. } = &mut self.differences;
-        patch.remove_obsolete(horizon);
-        private_rows.retain(|&id| patch.has_row(id));
-    }
-
-    /// Returns what to commit with the verdict of the request that ended at `time`. A further call for that request
-    /// returns only the differences that were added since.
+    /// Returns what to commit with the verdict of the request that ended at `time`.
     pub(super) fn take_attachment(&mut self, time: Timestamp) -> Option<Attachment> {
-        let own = &mut self.differences;
-        if own.is_incomplete || !own.unsaved.is_empty() {
-            own.stored_from = Some(own.stored_from.map_or(time, |first| first.min(time)));
-        }
-        let differences = own.unsaved.extract_if(.., |entry| entry.0 <= time);
-        let differences = differences.map(|entry| entry.1).collect();
-        let (sequence_offset, is_incomplete) = (self.sequence_offset, own.is_incomplete);
-        own.stored_from.is_some_and(|first| first <= time).then_some(Attachment {
-            differences,
-            sequence_offset,
-            is_incomplete,
-            ..Attachment::default()
-        })
+        let attachment = self.differences.take_attachment(time)?;
+        Some(Attachment { sequence_offset: self.sequence_offset, ..attachment })
     }
 
     pub(super) fn add_early_results(&mut self, results: Vec<Rc<EarlyResult>>) {
@@ -395,18 +272,25 @@ impl SessionMemory {
         attachments
     }
 
-    /// Takes account of a request that another attempt or engine has executed.
-    pub(super) fn restore_attachment(
+    /// Forgets what a restoration from all of its requests rebuilds.
+    pub(super) fn forget_rows(&mut self) {
+        (self.differences, self.writes, self.identifiers) = Default::default();
+        (self.has_inexpressible_write, self.placement.is_incomplete) = (false, true);
+    }
+
+    /// Takes account of requests that another attempt or engine has executed.
+    pub(super) fn restore_attachments(
         &mut self,
-        shared: &mut SharedRows,
-        history: &ChangeHistory,
-        attachment: Attachment,
-        is_imported: impl Fn(&DatedDifference) -> bool,
+        (shared, history): (&SharedRows, &ChangeHistory),
+        attachments: Vec<Attachment>,
     ) {
-        self.restore_differences(shared, history, attachment.differences, is_imported);
-        self.differences.stored_from = Some(Timestamp::default());
-        self.differences.is_incomplete |= attachment.is_incomplete;
-        self.sequence_offset = self.sequence_offset.max(attachment.sequence_offset);
-        shared.sequence_offset = shared.sequence_offset.max(attachment.sequence_offset);
+        // The requests after `log_end` are repeated, and draw their keys again.
+        let is_repeated = |attachment: &&Attachment| {
+            let mut times = attachment.differences.iter().map(|it| it.date.get_time());
+            self.differences.log_end.is_some_and(|end| times.all(|time| time > end))
+        };
+        let offsets = attachments.iter().filter(|it| !is_repeated(it)).map(|it| it.sequence_offset);
+        self.sequence_offset = offsets.fold(self.sequence_offset, u64::max);
+        self.differences.restore_attachments((shared, history), attachments);
     }
 }

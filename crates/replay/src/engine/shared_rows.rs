@@ -59,11 +59,15 @@ struct TableRows {
 pub(super) struct SharedRows {
     /// Indexed by side.
     pub patches: [Patch; 2],
+    /// Indexed by side. The rows that sessions have updated after `log_end`, for the sessions that run on the rows of
+    /// that time. Once the change log continues, production's rows have those updates.
+    unlogged_patches: [Patch; 2],
+    log_end: Option<Timestamp>,
     tables: HashMap<TableId, TableRows>,
     /// How many values of each sequence's reserved range its rows may hold.
     pub sequence_offset: u64,
-    /// Identifies these rows among those of all engines.
-    pub origin: u64,
+    /// Whether it gets the differences of the run's other engines, and has those that were logged before its start.
+    pub has_imported_log: bool,
     /// Whether it lacks a row that a session has shared.
     pub is_incomplete: bool,
     /// The rows whose generated key another engine has drawn for a different row.
@@ -123,8 +127,24 @@ impl TableRows {
 }
 
 impl SharedRows {
-    pub fn new(origin: u64) -> Self {
-        Self { origin, ..Self::default() }
+    /// Whether it has the shared differences of every session, wherever that was executed.
+    pub fn has_all_sessions(&self) -> bool {
+        self.has_imported_log && !self.is_incomplete
+    }
+
+    /// Adds the row `id` to `patches`, for a session with `log_end`. Returns whether the candidate has a version of it.
+    pub fn copy_row(
+        &self,
+        patches: &mut [Patch; 2],
+        id: RowId,
+        log_end: Option<Timestamp>,
+    ) -> bool {
+        for (side, patch) in patches.iter_mut().enumerate() {
+            let unlogged = &self.unlogged_patches[side];
+            let has_update = log_end == self.log_end && unlogged.has_row(id);
+            patch.copy_row(if has_update { unlogged } else { &self.patches[side] }, id);
+        }
+        patches[Side::Candidate as usize].has_row(id)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -135,17 +155,11 @@ impl SharedRows {
         self.conflicts.contains(&id)
     }
 
-    /// Adds a difference of the candidate from another engine, whose session has `sequence_offset`.
-    pub fn import_difference(
-        &mut self,
-        position: Position,
-        difference: &RowDifference,
-        sequence_offset: u64,
-    ) {
+    /// Adds a difference of the candidate from another engine.
+    pub fn import_difference(&mut self, position: Position, difference: &RowDifference) {
         let (change, patch) = (get_change(difference), &self.patches[Side::Candidate as usize]);
         let id = identify_row(change);
         if matches!(difference, RowDifference::Extra(_)) && generates_key(change) {
-            self.sequence_offset = self.sequence_offset.max(sequence_offset);
             self.conflicts.extend(patch.has_row(id).then_some(id));
         }
         match self.is_conflict(id) || !is_expressible(difference) {
@@ -172,17 +186,41 @@ impl SharedRows {
     ) -> bool {
         let is_added = self.patches[side as usize].add_difference(position, difference);
         if is_added {
-            let change = get_change(difference);
-            let table = self.tables.entry(identify_table(&change.table)).or_default();
-            table.add_row(identify_row(change), change);
-            self.unfolded_count += 1;
+            self.index_row(get_change(difference));
         }
         is_added
     }
 
+    /// Like [`Self::add_difference`], for a write of `side` that production's rows of `log_end` lack.
+    pub fn add_unlogged_write(
+        &mut self,
+        side: Side,
+        (position, log_end): (Position, Option<Timestamp>),
+        difference: &RowDifference,
+    ) {
+        if log_end > self.log_end {
+            (self.unlogged_patches, self.log_end) = (Default::default(), log_end);
+        }
+        let (patch, id) =
+            (&mut self.unlogged_patches[side as usize], identify_row(get_change(difference)));
+        if log_end == self.log_end && is_expressible(difference) {
+            if !patch.has_row(id) {
+                patch.copy_row(&self.patches[side as usize], id);
+            }
+            patch.add_difference(position, difference);
+            self.index_row(get_change(difference));
+        }
+    }
+
+    fn index_row(&mut self, change: &RowChange) {
+        let table = self.tables.entry(identify_table(&change.table)).or_default();
+        table.add_row(identify_row(change), change);
+        self.unfolded_count += 1;
+    }
+
     /// Folds the differences before `horizon` and evicts old rows, if enough have been added to pay for that.
     pub fn remove_obsolete(&mut self, horizon: Position) {
-        let row_count = self.patches[Side::Candidate as usize].row_count();
+        let row_count = self.tables.values().map(|table| table.order.len()).sum::<usize>();
         // A fold also visits each later difference.
         if self.unfolded_count <= row_count / 4
             || horizon.time < self.folded_through + FOLD_INTERVAL
@@ -191,15 +229,16 @@ impl SharedRows {
             return;
         }
         (self.unfolded_count, self.folded_through) = (0, horizon.time);
-        self.patches.iter_mut().for_each(|patch| patch.remove_obsolete(horizon));
+        let mut patches = Vec::from_iter(self.patches.iter_mut().chain(&mut self.unlogged_patches));
+        patches.iter_mut().for_each(|patch| patch.remove_obsolete(horizon));
         for table in self.tables.values_mut() {
             if table.order.len() > MAX_TABLE_ROW_COUNT {
                 self.is_incomplete = true;
                 for &id in table.order.range(..table.order.len() / 2) {
-                    self.patches.iter_mut().for_each(|patch| patch.remove_row(id));
+                    patches.iter_mut().for_each(|patch| patch.remove_row(id));
                 }
             }
-            table.retain_rows(|id| self.patches.iter().any(|patch| patch.has_row(id)));
+            table.retain_rows(|id| patches.iter().any(|patch| patch.has_row(id)));
         }
         self.conflicts.retain(|&id| self.patches[Side::Candidate as usize].has_row(id));
     }
@@ -314,11 +353,11 @@ mod tests {
         let list_operations = |rows: &SharedRows| {
             rows.patches[Side::Candidate as usize].list_operations(&Patch::default(), position)
         };
-        rows.import_difference(position, &create_difference("", "1 0 first"), 7);
+        rows.import_difference(position, &create_difference("", "1 0 first"));
         let expected = list_operations(&rows);
-        assert_eq!((expected.len(), rows.sequence_offset, rows.is_incomplete), (1, 7, false));
-        rows.import_difference(position, &create_difference("", "1 0 second"), 1);
-        rows.import_difference(position, &create_difference("1 0 second", "1 5 second"), 1);
+        assert_eq!((expected.len(), rows.is_incomplete), (1, false));
+        rows.import_difference(position, &create_difference("", "1 0 second"));
+        rows.import_difference(position, &create_difference("1 0 second", "1 5 second"));
         assert_eq!(list_operations(&rows), expected);
         assert!(rows.is_incomplete);
     }

@@ -105,23 +105,25 @@ impl Partition {
             return Ok(Err(DropReason::Unreplayable));
         };
         let mut has_states = engine.wait_for_states(&subject).await?;
-        if !has_states
-            && engine.has_change_log()
-            && let Some(successor) = self.move_session(&session, &subject)
-        {
-            let newer = self.generations.get_engine(&successor).await;
+        let successor = (!has_states && engine.has_change_log())
+            .then(|| self.move_session(&session, &subject))
+            .flatten();
+        let is_outdated = successor.is_none() && engine.is_outdated(&subject, &session).await?;
+        if successor.is_some() || is_outdated {
             let (limits, cursor) =
                 ((&self.context.run.spec.replay).into(), Timestamp(request.timestamp().0 - 1));
             let histories =
                 Box::pin(fetch_histories(&self.log, limits, &[&request], cursor)).await?;
             let earlier = histories.into_values().next().unwrap_or_default();
             let first_needed = session.started_at.max(self.context.run.start);
-            successor
-                .has_purged_requests
-                .set(session.has_purged_requests.get() || earlier.missing_through > first_needed);
+            let has_purged_requests =
+                session.has_purged_requests.get() || earlier.missing_through > first_needed;
+            session = successor.unwrap_or(session);
+            session.has_purged_requests.set(has_purged_requests);
+            session.early_results.take();
             history = earlier.requests;
-            has_states = newer.wait_for_states(&subject).await?;
-            (engine, session) = (newer, successor);
+            engine = self.generations.get_engine(&session).await;
+            has_states = engine.wait_for_states(&subject).await?;
         }
         subject.following_engine = has_states.then(|| engine.clone());
         history.retain(|earlier| !subject.poison_requests.contains(&earlier.record.header.id));
@@ -131,9 +133,12 @@ impl Partition {
             session.drop_reason.set(Some(DropReason::OverlayLost));
             return Ok(Err(DropReason::OverlayLost));
         }
-        if !history.is_empty() {
-            attribute_to("restoration", engine.restore_session(&history, &subject, &session))
-                .await?;
+        if !history.is_empty() || is_outdated {
+            attribute_to(
+                "restoration",
+                engine.restore_session(&history, &subject, (&session, is_outdated)),
+            )
+            .await?;
         }
         let (pending_guard, attachment) = (Cell::new(pending_guard), OnceCell::new());
         let take_attachment = || engine.take_attachment(&session, subject.get_end());

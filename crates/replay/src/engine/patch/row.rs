@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use shadowtee_capture::{ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema};
 use shadowtee_diff::RowDifference;
 use shadowtee_state::{Assignment, PatchOperation};
 
-#[derive(Clone)]
-pub(super) struct Row {
+#[derive(Clone, Serialize, Deserialize)]
+pub(in crate::engine) struct Row {
     pub table: Arc<TableSchema>,
     pub values: Vec<ColumnValue>,
 }
 
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 enum ColumnPatch {
     /// Production's table lacks the column.
     Added(ColumnValue),
@@ -23,11 +24,12 @@ enum ColumnPatch {
 }
 
 /// The columns that differ, by name, since the sides' tables may order them differently.
-#[derive(Clone, Default)]
-pub(super) struct ColumnPatches(Vec<(String, ColumnPatch)>);
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(in crate::engine) struct ColumnPatches(Vec<(String, ColumnPatch)>);
 
-#[derive(Clone, Default)]
-pub(super) enum RowPatch {
+/// It is a part of the stored format of an `Attachment`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(in crate::engine) enum RowPatch {
     #[default]
     Equal,
     /// Both have the row. Only the key is read from `Row`, whose table has all patched columns.
@@ -177,6 +179,11 @@ impl ColumnPatches {
     fn convert_row(&self, owner: Writer, mut row: Row) -> Row {
         for (name, patch) in &self.0 {
             let Some(index) = row.find_column(name) else { continue };
+            if matches!((owner, patch), (Writer::Side, ColumnPatch::Added(_))) {
+                Arc::make_mut(&mut row.table).columns.remove(index);
+                row.values.remove(index);
+                continue;
+            }
             let value = row.values[index].take();
             row.values[index] = match (owner, patch) {
                 (Writer::Production, ColumnPatch::Replace { production: from, side: to })

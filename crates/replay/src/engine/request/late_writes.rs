@@ -69,7 +69,6 @@ impl RequestReplay<'_> {
         let Outcome { execution, .. } = outcome;
         let (session, effects) = (revision.session, revision.select_further_effects(execution));
         self.publish_late_keys(session, execution, &effects);
-        self.share_updates(session, outcome, &effects);
         self.record_unlogged_writes(session, outcome, &effects);
         session.borrow_mut().add_revision(self.get_next_sequence_offset(execution));
         self.record_differences(session, outcome, &effects, has_passed);

@@ -81,11 +81,9 @@ impl Engine {
 
     /// Whether it gets the shared differences of all requests of the run since its generation.
     fn has_all_differences(&self) -> bool {
-        let (generation, feed) =
-            (self.production.generation.as_ref(), self.difference_feed.as_ref());
-        !self.shared_rows.borrow().is_incomplete
-            && (generation.zip(feed))
-                .is_some_and(|(it, feed)| feed.after.max(self.context.run.start) <= it.timestamp)
+        let generation = self.production.generation.as_ref();
+        self.shared_rows.borrow().has_all_sessions()
+            && generation.is_some_and(|it| self.context.run.start <= it.timestamp)
     }
 }
 

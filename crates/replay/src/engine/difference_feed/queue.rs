@@ -1,0 +1,110 @@
+//! The shared differences that an engine has not imported yet. It does no I/O.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::{Rc, Weak};
+
+use shadowtee_capture::Timestamp;
+use shadowtee_diff::RowDifference;
+use shadowtee_state::ChangeHistory;
+
+use crate::engine::differences::{Attachment, DatedDifference, generates_key, place_differences};
+use crate::engine::shared_rows::SharedRows;
+
+/// A partition's attempt numbers its differences from a random origin on, and has fewer than this.
+const ORIGIN_COUNT: u64 = 1 << 40;
+
+pub(in crate::engine) struct DifferenceQueue {
+    /// By date and arrival.
+    differences: BTreeMap<(Timestamp, u64), DatedDifference>,
+    arrival_count: u64,
+    /// Above the keys that the sessions have drawn for shared rows.
+    sequence_offset: u64,
+    /// It gets its own partition's differences from this origin on directly, and not from the log.
+    first_origin: u64,
+}
+
+/// Hands the shared differences of a partition's engines to each other before those are committed.
+pub(crate) struct PartitionDifferences {
+    queues: Vec<Weak<RefCell<DifferenceQueue>>>,
+    /// For an engine that starts. Each has the end of its request, and its session's sequence offset.
+    uncommitted: VecDeque<(Timestamp, DatedDifference, u64)>,
+    next_origin: u64,
+}
+
+impl DifferenceQueue {
+    fn add_difference(&mut self, dated: DatedDifference, sequence_offset: u64) {
+        if matches!(&dated.difference, RowDifference::Extra(change) if generates_key(change)) {
+            self.sequence_offset = self.sequence_offset.max(sequence_offset);
+        }
+        self.differences.insert((dated.date.get_time(), self.arrival_count), dated);
+        self.arrival_count += 1;
+    }
+
+    /// Adds the shared differences of an `attachment` in the log.
+    pub fn add_attachment(&mut self, attachment: Attachment) {
+        for dated in attachment.differences {
+            if dated.is_shared && dated.origin.wrapping_sub(self.first_origin) >= ORIGIN_COUNT {
+                self.add_difference(dated, attachment.sequence_offset);
+            }
+        }
+    }
+
+    /// Moves the differences through `time` to `shared`, as far as `history` is complete.
+    pub fn import_differences(
+        &mut self,
+        shared: &mut SharedRows,
+        history: &ChangeHistory,
+        time: Timestamp,
+    ) {
+        let range = ..=(time.min(history.complete_through()), u64::MAX);
+        let differences = self.differences.extract_if(range, |_, _| true).map(|entry| entry.1);
+        for (position, dated) in place_differences(history, differences.collect()) {
+            shared.import_difference(position, &dated.difference);
+        }
+        shared.sequence_offset = shared.sequence_offset.max(self.sequence_offset);
+    }
+}
+
+impl Default for PartitionDifferences {
+    fn default() -> Self {
+        Self { queues: Vec::new(), uncommitted: VecDeque::new(), next_origin: rand::random() }
+    }
+}
+
+impl PartitionDifferences {
+    /// Returns the queue of an engine that starts.
+    pub(in crate::engine) fn create_queue(&mut self) -> Rc<RefCell<DifferenceQueue>> {
+        let first_origin = self.uncommitted.front().map_or(self.next_origin, |it| it.1.origin);
+        let (differences, arrival_count, sequence_offset) = Default::default();
+        let mut queue =
+            DifferenceQueue { differences, arrival_count, sequence_offset, first_origin };
+        self.uncommitted.iter().for_each(|it| queue.add_difference(it.1.clone(), it.2));
+        let queue = Rc::new(RefCell::new(queue));
+        self.queues.retain(|queue| queue.strong_count() > 0);
+        self.queues.push(Rc::downgrade(&queue));
+        queue
+    }
+
+    /// Adds `dated`, of the request that ended at `time`, to all queues but `excluded`.
+    pub(in crate::engine) fn publish_difference(
+        &mut self,
+        dated: &mut DatedDifference,
+        (time, sequence_offset): (Timestamp, u64),
+        excluded: Option<&Rc<RefCell<DifferenceQueue>>>,
+    ) {
+        dated.origin = self.next_origin;
+        self.next_origin = self.next_origin.wrapping_add(1);
+        for queue in self.queues.iter().filter_map(Weak::upgrade) {
+            if excluded.is_none_or(|excluded| !Rc::ptr_eq(excluded, &queue)) {
+                queue.borrow_mut().add_difference(dated.clone(), sequence_offset);
+            }
+        }
+        self.uncommitted.push_back((time, dated.clone(), sequence_offset));
+    }
+
+    /// Takes account of a commit of the partition's verdicts through `cursor`.
+    pub fn remove_committed(&mut self, cursor: Timestamp) {
+        while self.uncommitted.pop_front_if(|entry| entry.0 <= cursor).is_some() {}
+    }
+}

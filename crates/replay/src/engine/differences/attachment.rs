@@ -1,0 +1,115 @@
+//! The form of a request's differences in the log.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shadowtee_capture::{GenerationId, TableSchema, Timestamp};
+use shadowtee_diff::RowDifference;
+
+use super::{Date, DatedDifference};
+use crate::context::RunContext;
+
+const FORMAT_VERSION: u8 = 2;
+/// The log refuses a commit above 48 MiB, and a commit also has up to 4 MiB of other requests.
+const MAX_ATTACHMENT_BYTES: usize = 32 << 20;
+const COMPRESSION_LEVEL: i32 = 1;
+
+/// What is committed with a verdict, from the first difference of its session on.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Attachment {
+    pub(in crate::engine) differences: Vec<DatedDifference>,
+    /// The session's values after the request.
+    pub sequence_offset: u64,
+    pub is_incomplete: bool,
+    /// The tables in which the request, on a generation's snapshot, has left values that production's rows lack.
+    pub diverged_tables: Vec<(GenerationId, Arc<TableSchema>)>,
+    /// The end of a request in whose window the change log has stopped, and for each side how many of its transactions
+    /// that log has.
+    pub partial_requests: Vec<(Timestamp, [usize; 2])>,
+}
+
+#[derive(Deserialize)]
+struct AttachmentV1 {
+    /// The first five fields of each [`DatedDifference`].
+    differences: Vec<(Date, RowDifference, bool, bool, u64)>,
+    sequence_offset: u64,
+    is_incomplete: bool,
+    diverged_tables: Vec<(GenerationId, Arc<TableSchema>)>,
+}
+
+impl From<AttachmentV1> for Attachment {
+    fn from(old: AttachmentV1) -> Self {
+        let AttachmentV1 { differences, sequence_offset, is_incomplete, diverged_tables } = old;
+        let differences =
+            differences.into_iter().map(|(date, difference, is_shared, is_keyed, origin)| {
+                DatedDifference {
+                    is_keyed,
+                    origin,
+                    ..DatedDifference::new(date, difference, is_shared)
+                }
+            });
+        let differences = differences.collect();
+        Self { differences, sequence_offset, is_incomplete, diverged_tables, ..Self::default() }
+    }
+}
+
+impl Attachment {
+    /// Returns one with the contents of both. `later` was taken for the same request.
+    pub fn merge(mut self, later: Self) -> Self {
+        self.differences.extend(later.differences);
+        self.diverged_tables.extend(later.diverged_tables);
+        self.partial_requests.extend(later.partial_requests);
+        self.sequence_offset = self.sequence_offset.max(later.sequence_offset);
+        self.is_incomplete |= later.is_incomplete;
+        self
+    }
+
+    /// Whether it says more than that its session has had a difference.
+    pub fn has_changes(&self) -> bool {
+        self.is_incomplete
+            || !self.differences.is_empty()
+            || !self.diverged_tables.is_empty()
+            || !self.partial_requests.is_empty()
+    }
+
+    /// The candidate may have written a secret of its environment to a row, so the result is encrypted.
+    pub fn encode(self, context: &RunContext) -> Vec<u8> {
+        context.host.key.encrypt_bytes(self.serialize_within(MAX_ATTACHMENT_BYTES))
+    }
+
+    /// Beyond `max_bytes`, it is incomplete. It then has only the shared differences, if those fit.
+    fn serialize_within(mut self, max_bytes: usize) -> Vec<u8> {
+        loop {
+            let plain = postcard::to_stdvec(&self).expect("a Vec takes every write");
+            let mut bytes = vec![FORMAT_VERSION];
+            bytes.extend(
+                zstd::bulk::compress(&plain, COMPRESSION_LEVEL).expect("the level is valid"),
+            );
+            if bytes.len() <= max_bytes || self.differences.is_empty() {
+                return bytes;
+            }
+            let has_private_differences = self.differences.iter().any(|it| !it.is_shared);
+            self.differences.retain(|it| it.is_shared && has_private_differences);
+            self.is_incomplete = true;
+        }
+    }
+
+    /// Returns an incomplete attachment if `bytes` have another format.
+    pub fn decode(context: &RunContext, bytes: Vec<u8>) -> Self {
+        let attachment =
+            context.host.key.decrypt_bytes(bytes).and_then(|it| Self::deserialize_bytes(&it));
+        attachment.unwrap_or_else(Self::create_incomplete)
+    }
+
+    fn deserialize_bytes(bytes: &[u8]) -> Option<Self> {
+        match bytes.split_first()? {
+            (1, rest) => postcard::from_bytes::<AttachmentV1>(rest).ok().map(Self::from),
+            (&FORMAT_VERSION, rest) => postcard::from_bytes(&zstd::decode_all(rest).ok()?).ok(),
+            _ => None,
+        }
+    }
+
+    pub(super) fn create_incomplete() -> Self {
+        Self { is_incomplete: true, ..Self::default() }
+    }
+}
