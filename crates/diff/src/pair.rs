@@ -1,7 +1,7 @@
 //! Compares two executions of a request. Every comparison is one of these, so a rule means the same
 //! between production and the control as between the control and the candidate.
 
-use std::cell::{LazyCell, OnceCell};
+use std::cell::{Cell, LazyCell, OnceCell};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use foldhash::HashSet;
@@ -21,6 +21,7 @@ use crate::deviation::{ChangedTerm, Deviation};
 use crate::escape::Escaping;
 use crate::identifier::{
     KeyMap, MovedKeys, SessionState, is_equal_modulo_terms, is_opaque, looks_random,
+    split_formatted_key,
 };
 use crate::input::Production;
 use crate::profile::Noise;
@@ -86,6 +87,8 @@ pub(crate) struct Findings {
     pub(crate) needs_second_draw: bool,
     /// Both values of each cookie, and of each long value that a rule declares generated.
     pub(crate) credentials: Vec<(String, String)>,
+    /// Both values of each field that a rule declares generated, unless they are too short to be replaced.
+    pub(crate) declared_values: Vec<(String, String)>,
 }
 
 pub(crate) struct Pair<'a> {
@@ -136,12 +139,28 @@ impl<'a> Pair<'a> {
             .or_else(|| self.known_keys?.check_counterpart(reference, actual))
     }
 
+    fn is_mapped_key(&self, reference: &str, actual: &str) -> bool {
+        (reference.len().max(actual.len()) >= MIN_DISTINCTIVE_LENGTH
+            || self.short_keys.contains(reference))
+            && self.check_key(reference, actual) == Some(true)
+    }
+
+    /// Whether both values are corresponding keys after the same letters, or padded to the same width.
+    fn is_formatted_key(&self, reference: &str, actual: &str) -> bool {
+        let parts = [reference, actual].map(split_formatted_key);
+        let [left, right] = [(parts[0], reference), (parts[1], actual)]
+            .map(|(parts, term)| parts.unwrap_or(["", "", term]));
+        let is_padded = !(left[1].is_empty() && right[1].is_empty());
+        parts != [None, None]
+            && left[0] == right[0]
+            && (!is_padded || reference.len() == actual.len())
+            && self.is_mapped_key(left[2], right[2])
+    }
+
     /// Whether both values are known to stand for one identifier.
     pub(crate) fn is_mapped(&self, reference: &str, actual: &str) -> bool {
-        let is_key = (reference.len().max(actual.len()) >= MIN_DISTINCTIVE_LENGTH
-            || self.short_keys.contains(reference))
-            && self.check_key(reference, actual) == Some(true);
-        is_key
+        self.is_mapped_key(reference, actual)
+            || self.is_formatted_key(reference, actual)
             || match self.relation {
                 // Production's value may be masked in only one of two places.
                 Relation::Production(_, side) => {
@@ -261,6 +280,9 @@ impl<'a> Pair<'a> {
                 self.findings
                     .credentials
                     .extend(is_long.then(|| (reference.into(), actual.into())));
+                if delta.field != ETAG_FIELD && reference.len() >= MIN_DISTINCTIVE_LENGTH {
+                    self.findings.declared_values.push((reference.into(), actual.into()));
+                }
                 self.add_generated_field(channel, &delta.field);
                 return false;
             }
@@ -452,9 +474,15 @@ impl<'a> Pair<'a> {
         let masked = OnceCell::new();
         let get_masked = || masked.get_or_init(|| mask(actual));
         let mut has_time = false;
+        // In the messages of two repetitions, a new random key is noise, and one term with an adjacent secret.
+        let (has_random_key, joins_random_keys) = (Cell::new(false), Cell::new(false));
         let mut is_equivalent = |term: &Term| {
             if self.is_mapped(term.reference, term.actual) {
-                return true;
+                let is_random_key = channel != Channel::Rows
+                    && looks_random(term.reference)
+                    && self.new_keys.check_counterpart(term.reference, term.actual) == Some(true);
+                has_random_key.update(|it| it || is_random_key);
+                return !(is_random_key && joins_random_keys.get());
             }
             if self.is_tolerated_time(term, || *is_kept) {
                 has_time = true;
@@ -479,9 +507,13 @@ impl<'a> Pair<'a> {
             }
         };
         let is_token_term = |term: &Term| self.is_token(term.reference, term.actual);
-        let terms = align_terms(reference, actual, is_token_term, &mut is_equivalent);
+        let mut terms = align_terms(reference, actual, is_token_term, &mut is_equivalent);
         if terms.as_ref().is_some_and(Vec::is_empty) {
             return (Vec::new(), has_time);
+        }
+        if has_random_key.get() {
+            joins_random_keys.set(true);
+            terms = align_terms(reference, actual, is_token_term, &mut is_equivalent);
         }
         // A detector may have claimed several terms at once, and changed their lengths. The masker
         // also removes percent-encoding from the text of a body.
@@ -491,11 +523,12 @@ impl<'a> Pair<'a> {
         {
             return (Vec::new(), false);
         }
-        let terms = match (terms, self.is_token(reference, actual)) {
+        let mut terms = match (terms, self.is_token(reference, actual)) {
             // Masking has changed the terms that production's text would share.
             (None, false) if production.is_some() => vec![Term::from_whole(reference, actual)],
             (terms, is_token) => join_pieces(reference, actual, terms, is_token),
         };
+        terms.retain(|term| !has_random_key.get() || !self.is_mapped(term.reference, term.actual));
         (terms, has_time)
     }
 

@@ -27,6 +27,14 @@ pub(crate) fn learn_identifiers(
     reference: &Findings,
     candidate: &Findings,
 ) {
+    // Where the control has production's value, the client returns that, or its token.
+    for (control, own) in &candidate.declared_values {
+        if reference.declared_values.iter().all(|other| other.1 != *control) {
+            for production in [control, &scope.masker().mask_text(control)] {
+                session.learn(NewMapping::without_namespace(production, control, own));
+            }
+        }
+    }
     if reference.deviations.is_empty() && reference.credentials.is_empty() {
         return;
     }

@@ -13,7 +13,7 @@ mod shape;
 pub(crate) use self::equality::is_equal_modulo_terms;
 pub use self::keys::KeyMap;
 pub(crate) use self::learn::{learn_identifiers, names_new_resource};
-pub(crate) use self::moved::MovedKeys;
+pub(crate) use self::moved::{MovedKeys, split_formatted_key};
 pub(crate) use self::name::{FieldName, Namespace};
 pub use self::name::{is_quantity_name, split_name};
 pub(crate) use self::relations::ValueRelations;

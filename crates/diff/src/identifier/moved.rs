@@ -4,7 +4,7 @@
 
 use std::borrow::Cow;
 
-use crate::value::Value;
+use crate::value::{Value, is_digits};
 
 /// By the reference's key of a new row, the other key that this row has on the actual side.
 #[derive(Default)]
@@ -14,7 +14,28 @@ fn is_boundary(character: char) -> bool {
     !character.is_alphanumeric()
 }
 
+/// Splits a `term` such as `G0004005` into its letters, its zeros and its number. Returns `None` for a plain number.
+pub(crate) fn split_formatted_key(term: &str) -> Option<[&str; 3]> {
+    let digits = term.trim_start_matches(|it: char| it.is_ascii_alphabetic());
+    let number = digits.trim_start_matches('0');
+    let (letters, padded) = term.split_at(term.len() - digits.len());
+    (is_digits(number) && number.len() < term.len()).then_some([
+        letters,
+        &padded[..padded.len() - number.len()],
+        number,
+    ])
+}
+
 impl MovedKeys {
+    /// Returns the actual side's key in the format of `term`, if that is one of the reference's keys.
+    fn translate_term(&self, term: &str) -> Option<Cow<'_, str>> {
+        let Some([letters, zeros, number]) = split_formatted_key(term) else {
+            return self.0.get(term).map(Cow::from);
+        };
+        let width = if zeros.is_empty() { 0 } else { zeros.len() + number.len() };
+        Some(format!("{letters}{:0>width$}", self.0.get(number)?).into())
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -30,18 +51,18 @@ impl MovedKeys {
     /// Whether the text `actual` has a key of `reference` in place of that key's counterpart.
     pub(crate) fn has_wrong_reference(&self, reference: &str, actual: &str) -> bool {
         let is_in_actual = |key: &str| actual.split(is_boundary).any(|term| term == key);
-        reference.split(is_boundary).filter_map(|term| self.0.get_key_value(term)).any(
-            |(key, counterpart)| {
-                reference == actual || (is_in_actual(key) && !is_in_actual(counterpart))
-            },
-        )
+        reference.split(is_boundary).any(|term| {
+            self.translate_term(term).is_some_and(|counterpart| {
+                reference == actual || (is_in_actual(term) && !is_in_actual(&counterpart))
+            })
+        })
     }
 
     /// Returns the reference's `text` with the actual side's keys.
     pub(crate) fn translate_text(&self, text: &str) -> String {
         let pieces = text.split_inclusive(is_boundary).flat_map(|piece| {
             let (term, boundary) = piece.split_at(piece.trim_end_matches(is_boundary).len());
-            [self.0.get(term).map_or(term, String::as_str), boundary]
+            [self.translate_term(term).unwrap_or(term.into()), boundary.into()]
         });
         pieces.collect()
     }

@@ -8,6 +8,7 @@ mod fold;
 mod similarity;
 
 use std::borrow::Cow;
+use std::cell::LazyCell;
 
 use shadowtee_capture::{ColumnSchema, RowChange, RowOperation, TableSchema};
 use shadowtee_verdict::{Channel, DifferenceKind};
@@ -15,7 +16,7 @@ use shadowtee_verdict::{Channel, DifferenceKind};
 pub use self::difference::RowDifference;
 pub use self::fold::format_table_name;
 use self::fold::{Row, fold_changes};
-use self::similarity::hash_children;
+use self::similarity::{TableKeys, find_parent_keys, hash_children};
 use crate::body::parse_json;
 use crate::pair::{MIN_DISTINCTIVE_LENGTH, Pair, Relation};
 use crate::pairing::pair_elements;
@@ -149,6 +150,7 @@ impl Pair<'_> {
             row.map(|row| row.table.columns.iter().filter(|column| column.is_foreign_key).count())
         });
         let (mut pairs, mut unpaired) = (Vec::new(), Vec::new());
+        let mut table_keys = Vec::new();
         for group @ (schema, name, operation) in groups {
             if operation == RowOperation::Omitted {
                 continue;
@@ -165,13 +167,22 @@ impl Pair<'_> {
             if let Some((left, right)) = left.first().zip(right.first()) {
                 self.note_schema_changes(left.table, right.table);
             }
-            let pairing = pair_elements(left, right, Row::list_features, |left, right| {
-                self.compute_distance(left, right)
-            });
+            let pairing = {
+                let parent_keys = LazyCell::new(|| find_parent_keys(left, &table_keys));
+                let list_features = |row: &Row| {
+                    let is_reference = left.as_ptr_range().contains(&std::ptr::from_ref(row));
+                    row.list_features(if is_reference { &parent_keys } else { &[] })
+                };
+                pair_elements(left, right, list_features, |left, right| {
+                    self.compute_distance(left, right)
+                })
+            };
+            let mut keys = TableKeys::default();
             for (left, right) in pairing.pairs.iter().map(|&(from, to)| (left[from], right[to])) {
-                self.map_keys(&left, &right);
+                self.map_keys(&left, &right, &mut keys);
                 pairs.extend((is_left_complete && is_right_complete).then_some((left, right)));
             }
+            table_keys.extend((!keys.is_empty()).then_some(keys));
             for &index in pairing.missing.iter().filter(|_| is_right_complete) {
                 self.add_row(DifferenceKind::Missing, &left[index]);
                 unpaired.push((DifferenceKind::Missing, left[index]));
@@ -224,7 +235,7 @@ impl Pair<'_> {
 
     /// Maps the keys of two inserted rows, so that references to them compare equal. The keys
     /// themselves are still compared, unless both come from one of the database's sequences.
-    fn map_keys(&mut self, reference: &Row, actual: &Row) {
+    fn map_keys(&mut self, reference: &Row, actual: &Row, keys: &mut TableKeys) {
         if reference.operation != RowOperation::Insert {
             return;
         }
@@ -247,6 +258,7 @@ impl Pair<'_> {
             {
                 self.compare_values(reference.table, column, (Some(left), Some(right)));
             }
+            keys.insert(left.into(), right.into());
             if self.check_key(left, right) != Some(true) {
                 self.new_keys.insert(left, right);
                 self.findings.new_keys.push((left.into(), right.into()));

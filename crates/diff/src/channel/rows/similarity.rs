@@ -34,14 +34,33 @@ impl<'a> Row<'a> {
         self.list_values().filter_map(|(_, value, is_new_key)| value.filter(|_| is_new_key))
     }
 
-    /// Hashes each part that is usually equal on both sides when two rows correspond.
-    pub(super) fn list_features(&self) -> Vec<u64> {
-        let content = self.list_values().filter(|(.., is_new_key)| !is_new_key);
-        content
-            .map(|(column, value, _)| hash_value(column, value))
-            .chain([self.children_hash])
-            .collect()
+    /// Hashes each part that is usually equal on both sides when two rows correspond. `parent_keys` is empty, or a
+    /// result of [`find_parent_keys`].
+    pub(super) fn list_features(&self, parent_keys: &[Option<&TableKeys>]) -> Vec<u64> {
+        let content = self.list_values().enumerate().filter(|(_, (.., is_new_key))| !is_new_key);
+        let features = content.map(|(index, (column, value, _))| {
+            let counterpart = || parent_keys.get(index).copied()??.get(value?);
+            hash_value(column, counterpart().map(String::as_str).or(value))
+        });
+        features.chain([self.children_hash]).collect()
     }
+}
+
+/// The new keys of one table: the actual execution's by the reference's.
+pub(super) type TableKeys = HashMap<String, String>;
+
+/// Returns for each foreign key of the reference's `rows` the one of `tables` that has the most of its values.
+pub(super) fn find_parent_keys<'k>(
+    rows: &[Row],
+    tables: &'k [TableKeys],
+) -> Vec<Option<&'k TableKeys>> {
+    let columns = rows.first().into_iter().flat_map(|row| row.table.columns.iter().enumerate());
+    let find_table = |(index, column): (usize, &ColumnSchema)| {
+        let values = || rows.iter().filter_map(|row| row.get_value(index));
+        let tables = tables.iter().filter(|_| column.is_foreign_key);
+        tables.max_by_key(|keys| values().filter(|&value| keys.contains_key(value)).count())
+    };
+    columns.map(find_table).collect()
 }
 
 /// Sets the `children_hash` of each inserted row among `rows`, the net changes of one execution.
