@@ -2,12 +2,16 @@
 
 use shadowtee_verdict::{Channel, DifferenceKind, InconclusiveReason};
 
+use crate::clearing::{ControlChanges, VARIATION_ROUND_COUNT, is_shown_first, list_unexplained};
 use crate::deviation::Deviation;
+use crate::pair::contains_field;
 use crate::profile::{Profile, Variation};
 use crate::round::RoundResult;
 
-/// After this many rounds, the verdict is final.
+/// After this many rounds, the verdict is final, unless a mismatch is being confirmed.
 pub(crate) const MAX_ROUND_COUNT: usize = 64;
+/// Where the path is a random choice of two, only a quarter of the rounds can confirm a mismatch.
+const MAX_CONFIRMATION_ROUND_COUNT: usize = 2 * MAX_ROUND_COUNT;
 /// A mismatch is shown at least this often. One round suffices for a known one that the control never has.
 const MIN_MISMATCH_ROUND_COUNT: usize = 2;
 /// The first mismatch in a field is shown in this many. A choice between two paths that each request
@@ -55,14 +59,21 @@ pub(crate) struct Conditions<'a> {
     pub(crate) can_blame: bool,
     /// Whether to spend restarts on a control that does not reproduce production.
     pub(crate) is_measuring: bool,
-    /// The fields in which the first round has shown a difference of the candidate alone.
+    /// The fields in which the first round, or the serving pair, has shown a difference of the candidate alone.
     pub(crate) shown_fields: &'a [String],
+    pub(crate) control_changes: &'a ControlChanges,
+    /// Those of the request's other executions in which the sides have differed.
+    pub(crate) replaced_results: &'a [RoundResult],
+    /// Whether neither production nor the first round's control has answered.
+    pub(crate) has_production_failed: bool,
+    /// The cause that the engine has found for the confirmed deviations.
+    pub(crate) recorded_cause: Option<InconclusiveReason>,
     /// A round in which the candidate did what the control did in another.
     pub(crate) match_across_rounds: Option<usize>,
     pub(crate) is_accepted: &'a dyn Fn(&Deviation) -> bool,
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Decision {
     Repeat(Repetition),
     /// Each of the others has the index of the round that shows it.
@@ -75,8 +86,24 @@ pub(crate) enum Decision {
     Inconsistent(usize),
     /// The control differs from itself as the sides do, in a way that cannot be checked.
     Uncheckable(usize),
-    /// The candidate alone deviates in this round, and neither that nor a match is confirmed.
-    Unexplained(usize, InconclusiveReason),
+    /// The candidate alone deviates in this round or replaced execution, and nothing clears that.
+    Unexplained(usize),
+    /// The candidate is not blamed, for a cause that the engine has recorded.
+    Withheld(usize, InconclusiveReason),
+}
+
+impl Decision {
+    /// Returns what remains of a mismatch once its confirmed deviations are known to have the cause `reason`.
+    pub(crate) fn apply_cause(self, reason: Option<InconclusiveReason>) -> Self {
+        match (self, reason) {
+            (Self::Mismatch(index, _, intermittent_fields), Some(reason)) => {
+                let is_explained = intermittent_fields.is_empty();
+                let reason = if is_explained { reason } else { InconclusiveReason::NotReproduced };
+                Self::Withheld(index, reason)
+            }
+            (decision, _) => decision,
+        }
+    }
 }
 
 impl RoundResult {
@@ -102,7 +129,7 @@ impl RoundResult {
     }
 
     /// Whether it is a match, apart from the deviations that `conditions` accept.
-    fn is_clean(&self, conditions: Conditions) -> bool {
+    pub(crate) fn is_clean(&self, conditions: Conditions) -> bool {
         self.is_match(conditions)
             || self.is_reproduced() && self.candidate.iter().all(conditions.is_accepted)
     }
@@ -118,15 +145,36 @@ impl RoundResult {
 
 /// `results` has one entry for each round so far, and is not empty.
 pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) -> Decision {
+    if conditions.has_production_failed {
+        return Decision::Withheld(0, InconclusiveReason::ProductionFailed);
+    }
+    match decide_from_rounds(results, conditions) {
+        decision @ Decision::Repeat(_) => decision,
+        Decision::Mismatch(index, fields, _) => {
+            decide_after_confirmation(results, index, fields, conditions)
+                .apply_cause(conditions.recorded_cause)
+        }
+        Decision::Match(_) if needs_second_draw(results) => Decision::Repeat(Repetition::default()),
+        decision => check_evidence(results, conditions).unwrap_or(decision),
+    }
+}
+
+/// Returns the decision that holds if every deviation which only some executions have is cleared.
+fn decide_from_rounds(results: &[RoundResult], conditions: Conditions) -> Decision {
     let Conditions { profile, route, .. } = conditions;
     let clean_index = (conditions.match_across_rounds)
         .or_else(|| results.iter().position(|result| result.is_match(conditions)));
     if let Some(index) = clean_index {
-        return decide_after_clean_round(results, index, conditions);
+        return Decision::Match(index);
     }
     let last_index = results.len() - 1;
+    let (indexes, regressions) = find_regressions(results, conditions);
+    let max_round_count = match regressions.is_empty() || indexes.len() * 2 > results.len() {
+        true => MAX_ROUND_COUNT,
+        false => MAX_CONFIRMATION_ROUND_COUNT,
+    };
     let repeat_after = |warm_round_count: usize, is_measurement: bool, needs_full_wait| {
-        if results.len() >= MAX_ROUND_COUNT {
+        if results.len() >= max_round_count {
             return Decision::Inconsistent(last_index);
         }
         Decision::Repeat(Repetition {
@@ -147,7 +195,6 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
     let is_unstable = |deviation: &Deviation| profile.is_unstable(route, &deviation.field);
     let is_ever_reproduced = results.iter().any(RoundResult::is_reproduced);
 
-    let (indexes, regressions) = find_regressions(results, conditions);
     if let Some(&index) = indexes.last().filter(|_| !regressions.is_empty()) {
         let rounds = || indexes.iter().map(|&index| &results[index]);
         let is_accounted_for = |(index, result): (usize, &RoundResult)| {
@@ -215,7 +262,7 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
         // Where each pass has new processes, a frozen one must first rule out their memory as the cause.
         if !is_known
             && indexes.len() > if results[index].has_new_processes { WARM_ROUND_COUNT } else { 1 }
-            && regressions.iter().any(|found| is_server_error(found))
+            && regressions.iter().any(|found| found.is_server_error())
             && !results.iter().any(|result| result.has_running_clock)
         {
             return Decision::Repeat(Repetition {
@@ -240,7 +287,8 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
             }
             return decision;
         }
-        return decide_after_confirmation(results, index, &regressions, conditions);
+        let fields = regressions.iter().map(|found| (found.channel, found.field.clone()));
+        return Decision::Mismatch(index, fields.collect(), Vec::new());
     }
 
     let last = &results[last_index];
@@ -254,7 +302,13 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
         return repeat(false, false);
     }
     if is_ever_reproduced && conditions.can_blame {
-        return match results.len() < MAX_INCONSISTENT_ROUND_COUNT {
+        // A control that takes several paths needs new processes to show that they are a random choice.
+        let has_other_paths = results.iter().any(|result| !result.is_reproduced());
+        let max_round_count = match has_other_paths {
+            true => MAX_ROUND_COUNT / 2,
+            false => MAX_INCONSISTENT_ROUND_COUNT,
+        };
+        return match results.len() < max_round_count {
             true => repeat(true, false),
             false => Decision::Inconsistent(last_index),
         };
@@ -285,99 +339,64 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
     Decision::Unreproduced(last_index)
 }
 
-/// Iterates over the candidate's deviations in `result` that the control's own executions do not show.
-pub(crate) fn list_unexplained<'a>(
-    result: &'a RoundResult,
-    conditions: Conditions<'a>,
-) -> impl Iterator<Item = &'a Deviation> {
-    let is_usable = conditions.can_blame
-        && result.is_reproduced()
-        && !has_other_path(&result.candidate, conditions);
-    result.candidate.iter().filter(move |found| {
-        is_usable
-            && !conditions.profile.does_control_vary(conditions.route, &found.field)
-            && !(conditions.is_accepted)(found)
-    })
+fn needs_second_draw(results: &[RoundResult]) -> bool {
+    matches!(results, [only] if only.needs_second_draw)
 }
 
-/// Decides the candidate's other deviations as if it lacked the confirmed `regressions` of the round at `index`.
+/// Decides the candidate's other deviations as if it lacked those in the confirmed `fields` of the round at `index`.
 /// A rule or a report may accept those, which must change nothing about the others.
 fn decide_after_confirmation(
     results: &[RoundResult],
     index: usize,
-    regressions: &[&Deviation],
+    fields: Vec<(Channel, String)>,
     conditions: Conditions,
 ) -> Decision {
-    let is_excluded = |found: &Deviation| {
-        regressions.iter().any(|other| other.is_at(found)) || (conditions.is_accepted)(found)
-    };
-    let remaining = Conditions { is_accepted: &is_excluded, ..conditions };
-    let clean_index = results.iter().position(|result| result.is_clean(remaining));
-    let to_field = |found: &Deviation| (found.channel, found.field.clone());
-    let fields = regressions.iter().copied().map(to_field).collect();
-    match decide_after_clean_round(results, clean_index.unwrap_or(index), remaining) {
-        decision @ Decision::Repeat(_) => decision,
-        decision @ Decision::Unexplained(..)
-            if regressions.iter().all(|found| (conditions.is_accepted)(found)) =>
-        {
-            decision
-        }
-        Decision::Unexplained(_, InconclusiveReason::NotReproduced) => {
-            let deviations = results.iter().flat_map(|result| list_unexplained(result, remaining));
-            Decision::Mismatch(index, fields, deviations.map(to_field).collect())
-        }
-        _ => Decision::Mismatch(index, fields, Vec::new()),
-    }
-}
-
-/// A clean round clears the candidate's deviations in other rounds only where the control varies too.
-/// Otherwise it may merely have lacked their cause, as a new process lacks what earlier requests left.
-fn decide_after_clean_round(
-    results: &[RoundResult],
-    clean_index: usize,
-    conditions: Conditions,
-) -> Decision {
-    if matches!(results, [only] if only.needs_second_draw) {
+    if needs_second_draw(results) {
         return Decision::Repeat(Repetition::default());
     }
-    let count_rounds = |results: &[RoundResult], deviation: &Deviation| {
-        let has_deviation = |result: &&RoundResult| {
-            list_unexplained(result, conditions).any(|other| other.is_at(deviation))
+    let is_confirmed = |found: &Deviation| contains_field(&fields, found.channel, &found.field);
+    let is_excluded = |found: &Deviation| is_confirmed(found) || (conditions.is_accepted)(found);
+    let remaining = Conditions { is_accepted: &is_excluded, ..conditions };
+    let is_accepted =
+        results[index].candidate.iter().filter(|it| is_confirmed(it)).all(conditions.is_accepted);
+    let intermittent_fields = match check_evidence(results, remaining) {
+        Some(decision) if is_accepted || matches!(decision, Decision::Repeat(_)) => {
+            return decision;
+        }
+        Some(Decision::Unexplained(_)) => list_unexplained(results, remaining)
+            .map(|(_, found)| (found.channel, found.field.clone()))
+            .collect(),
+        _ => Vec::new(),
+    };
+    Decision::Mismatch(index, fields, intermittent_fields)
+}
+
+/// Returns `None` if every deviation of the candidate is cleared. A clean round alone clears none, since it may
+/// merely have lacked their cause, as a new process lacks what earlier requests left.
+fn check_evidence(results: &[RoundResult], conditions: Conditions) -> Option<Decision> {
+    let Conditions { profile, route, .. } = conditions;
+    let unexplained = Vec::from_iter(list_unexplained(results, conditions));
+    let &(first_index, _) = unexplained.first()?;
+    let first_clean = results.iter().find(|result| result.is_clean(conditions));
+    if first_clean.is_some_and(|result| result.has_running_clock) {
+        return Some(Decision::Withheld(first_index, InconclusiveReason::Clock));
+    }
+    let mut deviations = unexplained.iter().map(|(_, found)| found);
+    let warm_round_count =
+        match deviations.clone().any(|it| profile.does_control_vary(route, &it.field)) {
+            true => VARIATION_ROUND_COUNT,
+            false => 0,
         };
-        results.iter().filter(has_deviation).count()
-    };
-    let unexplained = results.iter().enumerate().flat_map(|(index, result)| {
-        list_unexplained(result, conditions).map(move |found| (index, found))
-    });
-    // A stalled sandbox looks like a service that fails once.
-    let unexplained = Vec::from_iter(unexplained.filter(|(_, found)| {
-        found.kind != DifferenceKind::Failed || count_rounds(results, found) > 1
-    }));
-    let Some(&(first_index, _)) = unexplained.first() else { return Decision::Match(clean_index) };
-    if results[clean_index].has_running_clock {
-        return Decision::Unexplained(first_index, InconclusiveReason::Clock);
+    let is_known = deviations.clone().any(|found| is_shown_first(found, conditions))
+        && deviations.all(|found| profile.is_intermittent(route, &found.field));
+    let new_process_count = results.iter().filter(|result| result.has_new_processes).count();
+    let is_measured = results.len() >= warm_round_count
+        && (is_known || new_process_count >= NOISY_MISMATCH_PROCESS_COUNT);
+    if is_measured || results.len() >= MAX_ROUND_COUNT {
+        return Some(Decision::Unexplained(first_index));
     }
-    // Resetting rows leaves a correct cache out of date, which explains a response that only later rounds show.
-    let was_seen = |(_, found): &(usize, &Deviation)| {
-        found.channel != Channel::Response || conditions.shown_fields.contains(&found.field)
-    };
-    let was_seen = unexplained.iter().any(was_seen);
-    let fresh_index =
-        results.iter().position(|result| result.has_new_processes && result.is_clean(conditions));
-    if let Some(index) = fresh_index.filter(|_| !was_seen) {
-        return Decision::Match(index);
-    }
-    let is_measured = results.iter().filter(|result| result.has_new_processes).count()
-        >= NOISY_MISMATCH_PROCESS_COUNT
-        || was_seen
-            && (unexplained.iter()).all(|(_, found)| {
-                conditions.profile.is_intermittent(conditions.route, &found.field)
-            });
-    if !is_measured && results.len() < MAX_ROUND_COUNT {
-        let needs_new_processes = results.len() >= WARM_ROUND_COUNT;
-        return Decision::Repeat(Repetition { needs_new_processes, ..Default::default() });
-    }
-    Decision::Unexplained(first_index, InconclusiveReason::NotReproduced)
+    let needs_new_processes = results.len() >= warm_round_count.max(WARM_ROUND_COUNT);
+    Some(Decision::Repeat(Repetition { needs_new_processes, ..Default::default() }))
 }
 
 /// Whether the candidate reuses a value at `deviation`, while the control has another in each of `rounds`.
@@ -391,10 +410,6 @@ fn is_reused_in_all<'a>(
             let found = round.candidate.iter().find(|found| found.is_at(deviation));
             control_values.insert(found.map(|found| &found.reference))
         })
-}
-
-fn is_server_error(deviation: &Deviation) -> bool {
-    deviation.get_actual_status().is_some_and(|it| it.starts_with('5'))
 }
 
 /// Whether `deviation` may only mean that an effect had not happened yet.

@@ -4,9 +4,13 @@ use shadowtee_verdict::{Channel, DifferenceKind};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::differences::scrub_and_truncate;
-use crate::identifier::FieldName;
+use crate::identifier::{FieldName, Generated, are_independent};
+use crate::pair::MIN_DISTINCTIVE_LENGTH;
+use crate::profile::Variation;
 use crate::scope::Scope;
-use crate::value::Value;
+use crate::text::is_separator;
+use crate::timestamp::Time;
+use crate::value::{Value, is_digits};
 use crate::walk::MOVED_KEY_LABEL;
 
 /// A verdict shows this much of a value.
@@ -28,6 +32,13 @@ pub(crate) struct ChangedTerm {
     pub(crate) is_in_jwt: bool,
     /// Whether either value is an identifier that is known with another counterpart.
     pub(crate) has_other_counterpart: bool,
+}
+
+impl ChangedTerm {
+    /// Whether its two values have the same separators.
+    pub(crate) fn is_aligned(&self) -> bool {
+        self.reference.matches(is_separator).eq(self.actual.matches(is_separator))
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -55,11 +66,44 @@ impl Deviation {
         self.terms.is_empty() && self.kind != DifferenceKind::Reordered
     }
 
+    /// Whether a request's `variation` here excuses a job's value too. A job may pass on what a request has generated.
+    /// It has no reason to share a request's short random number or word, and its own are measured in the stores.
+    pub(crate) fn may_be_passed_on(&self, variation: Variation) -> bool {
+        variation != Variation::Random
+            || self.channel.is_captured()
+            || self
+                .terms
+                .iter()
+                .all(|term| self.is_generated(term) || Time::parse(&term.actual).is_some())
+    }
+
+    /// Whether `term` has a value that no cache or counter would hold.
+    pub(crate) fn is_generated(&self, term: &ChangedTerm) -> bool {
+        match is_digits(&term.actual) {
+            true => term.actual.len() >= MIN_DISTINCTIVE_LENGTH,
+            false => {
+                Generated::classify(self.get_name(term), &term.reference, &term.actual).is_some()
+                    || (term.actual.contains(char::is_alphabetic)
+                        && are_independent(&term.reference, &term.actual))
+            }
+        }
+    }
+
     /// The value as JSON, if both sides have it, and it deviates only as the key of another row.
     pub(crate) fn get_unmoved_value(&self) -> Option<&str> {
         let actual = self.actual.as_ref().filter(|actual| actual.is_moved_key)?;
         let value = &*self.reference.as_ref()?.prefix;
         (actual.prefix == format!(r#"{{"{MOVED_KEY_LABEL}":{value}}}"#)).then_some(value)
+    }
+
+    /// Whether the actual status is 5xx.
+    pub(crate) fn is_server_error(&self) -> bool {
+        self.get_actual_status().is_some_and(|status| status.starts_with('5'))
+    }
+
+    /// Whether the reference's status is below 500, if the status is what deviates.
+    pub(crate) fn has_reference_below_500(&self) -> bool {
+        self.reference.as_ref().is_some_and(|it| it.prefix.starts_with(['1', '2', '3', '4']))
     }
 
     /// The actual status or failure as JSON, if that is what deviates.

@@ -10,6 +10,7 @@
 mod body;
 mod cause;
 mod channel;
+mod clearing;
 mod comparator;
 mod decision;
 mod deviation;
@@ -55,7 +56,7 @@ pub use input::{
 pub use pair::decode_jwt_claims;
 pub use profile::SharedProfile;
 pub use race::{ExcusedFields, RaceAnalysis, Trial};
-pub use reexecution::{Caveat, Measuring, Reexecution};
+pub use reexecution::{Caveat, Measuring, Reexecution, ReplacedExecution};
 pub use round::{
     EffectSelection, OTHER_PATH_DISTANCE, OTHER_STATUS_DISTANCE, Round, RowAgreement,
     SessionIdentifiers,

@@ -1,16 +1,22 @@
 //! Collects the rounds of one request until they decide its verdict.
 
+mod replaced;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use shadowtee_verdict::{
-    Comparison, DifferenceKind, Disposition, InconclusiveReason, Suspect, VerdictKind,
+    Channel, Comparison, DifferenceKind, Disposition, InconclusiveReason, Side, Suspect,
+    VerdictKind,
 };
 
+pub use self::replaced::ReplacedExecution;
 use crate::cause::assign_causes;
-use crate::comparator::{Comparator, build_comparison};
-use crate::decision::{
-    Conditions, Decision, MAX_ROUND_COUNT, Repetition, decide_verdict, list_unexplained,
+use crate::clearing::{
+    Clearance, ControlChanges, list_clearances, list_unexplained, may_be_rare_path,
 };
+use crate::comparator::{Comparator, build_comparison};
+use crate::decision::{Conditions, Decision, MAX_ROUND_COUNT, Repetition, decide_verdict};
 use crate::deviation::Deviation;
 use crate::differences::ThreeWay;
 use crate::evidence::EvidenceBuilder;
@@ -56,6 +62,10 @@ pub struct Reexecution {
     measuring: Measuring,
     /// As in [`Conditions`].
     shown_fields: Vec<String>,
+    control_changes: ControlChanges,
+    replaced_executions: Vec<ReplacedExecution>,
+    replaced_results: Vec<RoundResult>,
+    recorded_cause: Option<InconclusiveReason>,
     is_measuring: bool,
     /// The profile's version when `results` were computed.
     profile_version: u64,
@@ -78,6 +88,10 @@ impl Reexecution {
             caveats,
             measuring,
             shown_fields: Vec::new(),
+            control_changes: ControlChanges::default(),
+            replaced_executions: Vec::new(),
+            replaced_results: Vec::new(),
+            recorded_cause: None,
             is_measuring: false,
             profile_version: comparator.profile_version(),
             decision: Decision::Repeat(Repetition::default()),
@@ -114,7 +128,15 @@ impl Reexecution {
 
     /// The round that shows the verdict, or else the last one.
     pub fn get_deciding_round(&self) -> &Round {
-        &self.rounds[self.get_deciding_index()]
+        self.get_execution(self.get_deciding_index()).0
+    }
+
+    /// The replaced executions follow the rounds.
+    fn get_execution(&self, index: usize) -> (&Round, &RoundResult) {
+        match index.checked_sub(self.rounds.len()) {
+            Some(index) => (&self.replaced_executions[index].round, &self.replaced_results[index]),
+            None => (&self.rounds[index], &self.results[index]),
+        }
     }
 
     /// Whether the control had production's response and calls in some round.
@@ -162,7 +184,8 @@ impl Reexecution {
             | Decision::Unreproduced(index)
             | Decision::Inconsistent(index)
             | Decision::Uncheckable(index)
-            | Decision::Unexplained(index, _) => index,
+            | Decision::Unexplained(index)
+            | Decision::Withheld(index, _) => index,
         }
     }
 
@@ -180,13 +203,15 @@ impl Reexecution {
                 && round.assess(&scope).is_reproduced();
             if !has_found_inputs {
                 let deviations = round.compare_repetition(&scope, previous);
+                let inputs = if is_repeated_exactly { Inputs::Equal } else { Inputs::Different };
                 // A restart may have erased what the control's rows depend on, and that is no variation.
                 if previous.has_new_processes == round.has_new_processes {
                     self.record_control_differences(comparator, &deviations);
+                    self.control_changes.add_deviations(&deviations, inputs);
                 }
                 scope.learn_variations(
                     &deviations,
-                    if is_repeated_exactly { Inputs::Equal } else { Inputs::Different },
+                    inputs,
                     // Later rounds may wait longer for the session's earlier requests than the first two.
                     previous.has_new_processes && round.has_new_processes && self.rounds.len() != 2,
                 );
@@ -232,9 +257,10 @@ impl Reexecution {
         }
     }
 
-    /// Makes the verdict inconclusive for `reason`, with the differences of its deciding round.
+    /// Records that the confirmed differences of a mismatch have the cause `reason`, which is not the candidate.
     pub fn withhold_verdict(&mut self, reason: InconclusiveReason) {
-        self.decision = Decision::Unexplained(self.get_deciding_index(), reason);
+        self.recorded_cause = Some(reason);
+        self.decision = self.decision.clone().apply_cause(self.recorded_cause);
     }
 
     /// Whether `round` lacks one of the deciding round's deviations in each field in which the candidate
@@ -243,9 +269,9 @@ impl Reexecution {
         let timestamp = round.production.capture.header.timestamp;
         let scope = Scope::new(&comparator.settings, &self.route, timestamp);
         let deviations = round.assess(&scope).candidate;
-        let blamed = (self.results[self.get_deciding_index()].candidate.iter())
+        let blamed = (self.get_execution(self.get_deciding_index()).1.candidate.iter())
             .filter(|found| self.is_blamed(found) && scope.find_acceptance(found).is_none());
-        let mut changes = std::collections::BTreeMap::<_, bool>::new();
+        let mut changes = BTreeMap::<_, bool>::new();
         for old in blamed {
             *changes.entry(&old.field).or_default() |= !deviations.iter().any(|new| {
                 new.is_at(old) && (&new.reference, &new.actual) == (&old.reference, &old.actual)
@@ -255,16 +281,6 @@ impl Reexecution {
             true if self.shown_fields.is_empty() => !deviations.is_empty(),
             true => deviations.iter().any(|found| self.shown_fields.contains(&found.field)),
             false => changes.into_values().all(|is_changed| is_changed),
-        }
-    }
-
-    /// Records that the candidate has read a value that its state lacks. The rounds then neither blame
-    /// it nor clear a difference.
-    pub fn record_unequal_state(&mut self, comparator: &Comparator) {
-        self.add_caveats(vec![Caveat::Unequal(InconclusiveReason::State)]);
-        self.update_decision(comparator);
-        if !matches!(self.decision, Decision::Unreproduced(_)) {
-            self.withhold_verdict(InconclusiveReason::State);
         }
     }
 
@@ -285,6 +301,8 @@ impl Reexecution {
             for _ in 0..2 {
                 self.results = self.rounds.iter().map(|round| round.assess(&scope)).collect();
             }
+            self.replaced_results =
+                self.replaced_executions.iter().map(|it| it.assess(&scope)).collect();
         }
         let is_due = |found: &Deviation| scope.profile().is_measurement_due(&route, &found.field);
         self.is_measuring = match self.measuring {
@@ -299,7 +317,8 @@ impl Reexecution {
             self.record_control_differences(comparator, deviations);
         }
         remove_key_coincidences(&scope, &self.rounds, &mut self.results);
-        let mut undecided_fields = scope.check_invariants(&self.rounds, &mut self.results);
+        let mut undecided_fields =
+            scope.check_invariants(&self.rounds, &mut self.results, &self.control_changes);
         self.decision = self.decide(&scope);
         let blamed = self.list_blame_on_control(&scope);
         let is_random = |found: &Deviation| {
@@ -379,28 +398,67 @@ impl Reexecution {
         blamed
     }
 
-    fn decide(&self, scope: &Scope) -> Decision {
-        let match_across_rounds = self.find_match_across_rounds(scope);
-        let profile = scope.profile();
-        let conditions = Conditions {
-            profile: &profile,
+    fn use_conditions<T>(&self, scope: &Scope, action: impl FnOnce(Conditions) -> T) -> T {
+        let (match_across_rounds, first) = (self.find_match_across_rounds(scope), &self.rounds[0]);
+        let outcomes = [&first.production.capture.exchange.outcome, &first.control.outcome];
+        action(Conditions {
+            profile: &scope.profile(),
             route: scope.route,
             can_blame: !self.caveats.iter().any(|caveat| matches!(caveat, Caveat::Unequal(_))),
             is_measuring: self.is_measuring,
             shown_fields: &self.shown_fields,
+            control_changes: &self.control_changes,
+            replaced_results: &self.replaced_results,
+            has_production_failed: outcomes.iter().all(|outcome| outcome.response().is_none()),
+            recorded_cause: self.recorded_cause,
             match_across_rounds,
             is_accepted: &|found| scope.find_acceptance(found).is_some(),
-        };
-        let decision = decide_verdict(&self.results, conditions);
-        if let Decision::Unexplained(..) = decision {
-            let deviations =
-                self.results.iter().flat_map(|result| list_unexplained(result, conditions));
-            let fields = Vec::from_iter(deviations.map(|found| found.field.clone()));
-            drop(profile);
+        })
+    }
+
+    fn decide(&self, scope: &Scope) -> Decision {
+        let decision = self.use_conditions(scope, |it| decide_verdict(&self.results, it));
+        if let Decision::Unexplained(_) = decision {
+            let fields = self.use_conditions(scope, |conditions| {
+                let deviations = list_unexplained(&self.results, conditions);
+                Vec::from_iter(deviations.map(|(_, found)| found.field.clone()))
+            });
             let mut profile = scope.settings.profile.write();
             fields.iter().for_each(|field| profile.record_intermittence(scope.route, field));
         }
         decision
+    }
+
+    /// Returns the fields in which one side alone has had a path in only some executions, each with that side.
+    fn list_rare_paths(&self, scope: &Scope) -> BTreeMap<(Channel, String), Side> {
+        let mut paths = BTreeMap::new();
+        let has_difference =
+            |it: &RoundResult| !it.candidate.is_empty() || !it.outdated_fields.is_empty();
+        if !self.results.iter().chain(&self.replaced_results).any(has_difference) {
+            return paths;
+        }
+        let outdated_fields = self.results[0].outdated_fields.iter();
+        paths.extend(outdated_fields.map(|field| (field.clone(), Side::Control)));
+        self.use_conditions(scope, |conditions| {
+            for (_, result, found, clearance) in list_clearances(&self.results, conditions) {
+                let side = match clearance {
+                    _ if self.is_blamed(found)
+                        || !may_be_rare_path(result, found, &self.results, conditions) =>
+                    {
+                        continue;
+                    }
+                    None | Some(Clearance::RarePath) => Side::Candidate,
+                    Some(Clearance::ControlVariation)
+                        if self.control_changes.has_candidate_value(found) =>
+                    {
+                        Side::Control
+                    }
+                    Some(_) => continue,
+                };
+                paths.insert((found.channel, found.field.clone()), side);
+            }
+        });
+        paths
     }
 
     /// A service that chooses its path at random may take production's in a different round on each side.
@@ -476,8 +534,7 @@ impl Reexecution {
     /// Returns the verdict so far. A mismatch whose differences are all accepted becomes a match in
     /// [`Self::finish`].
     pub fn get_verdict(&self, comparator: &Comparator) -> VerdictKind {
-        let index = self.get_deciding_index();
-        let (round, result) = (&self.rounds[index], &self.results[index]);
+        let (round, result) = self.get_execution(self.get_deciding_index());
         let timestamp = round.production.capture.header.timestamp;
         let scope = Scope::new(&comparator.settings, &self.route, timestamp);
         VerdictKind::Inconclusive(match self.decision {
@@ -490,8 +547,8 @@ impl Reexecution {
             Decision::Inconsistent(_) | Decision::Uncheckable(_) => {
                 InconclusiveReason::Nondeterministic
             }
-            Decision::Unexplained(_, reason) => reason,
-            Decision::Repeat(_) => InconclusiveReason::NotReproduced,
+            Decision::Withheld(_, reason) => reason,
+            Decision::Unexplained(_) | Decision::Repeat(_) => InconclusiveReason::NotReproduced,
         })
     }
 
@@ -532,6 +589,14 @@ impl Reexecution {
     /// Returns the comparison. `session` remembers first causes, so call it in the session's order.
     pub fn finish(mut self, comparator: &Comparator, session: &mut SessionState) -> Comparison {
         let (mut kind, index) = (self.get_verdict(comparator), self.get_deciding_index());
+        let timestamp = self.rounds[0].production.capture.header.timestamp;
+        let rare_paths =
+            self.list_rare_paths(&Scope::new(&comparator.settings, &self.route, timestamp));
+        for ((_, field), &side) in &rare_paths {
+            comparator.settings.profile.write().count_rare_path(&self.route, field, side);
+        }
+        self.rounds.extend(self.replaced_executions.drain(..).map(|it| it.round));
+        self.results.append(&mut self.replaced_results);
         let (round, mut result) = (&self.rounds[index], self.results.remove(index));
         let (regressions, intermittent_fields): (&[_], &[_]) = match &self.decision {
             Decision::Mismatch(_, fields, intermittent_fields) => (fields, intermittent_fields),

@@ -22,6 +22,8 @@ use crate::timestamp::{ClockSpan, to_unix_seconds};
 pub const OTHER_PATH_DISTANCE: usize = 1 << 10;
 /// The least distance of a response with another status.
 pub const OTHER_STATUS_DISTANCE: usize = 1 << 20;
+/// A shorter value occurs in a request by chance.
+const MIN_INPUT_LENGTH: usize = 4;
 
 /// What the earlier requests of a session generated on the sandboxes that execute a request.
 #[derive(Clone, Debug, Default)]
@@ -112,6 +114,14 @@ pub(crate) struct RoundResult {
     pub(crate) production: Option<Vec<Deviation>>,
     /// Whether the control took production's path, so that it is a reference for the candidate.
     pub(crate) is_control_usable: bool,
+    /// Where the candidate has production's value, and the control has not.
+    pub(crate) outdated_fields: Vec<(Channel, String)>,
+    /// The fields of `candidate` in which the control has a value of the request.
+    pub(crate) input_fields: Vec<String>,
+    /// Whether it is of a spare pair's execution that is none of the request's rounds.
+    pub(crate) is_replaced_repetition: bool,
+    /// The fields in which the sides of a replaced execution differ again on its inputs.
+    pub(crate) repeated_fields: Vec<String>,
     /// Whether it makes no difference to the rows and messages which path the control took.
     pub(crate) is_read_only: bool,
     /// Whether the control made a call that has no recording, so that production may have made it too.
@@ -159,6 +169,13 @@ impl Round {
         let outcomes = [&self.production.capture.exchange.outcome, &self.control.outcome];
         let [production, reference] = outcomes.map(get_status);
         production >= Some(500) && reference.is_some_and(|status| status < 500)
+    }
+
+    /// Whether the control has a term of `deviation` from the request, or from an answer to its calls.
+    pub(crate) fn has_input_term(&self, deviation: &Deviation) -> bool {
+        deviation.terms.iter().any(|term| {
+            term.reference.len() >= MIN_INPUT_LENGTH && self.production.has_input(&term.reference)
+        })
     }
 
     pub(crate) fn has_omitted_rows(&self) -> bool {
@@ -268,6 +285,7 @@ impl Round {
         scope.remove_production_noise(&mut reference);
         let (mut candidate, mut production) = (self.compare_sides(scope), None);
         scope.remove_side_noise(&mut candidate, Inputs::Equal, Some(&reference), ReuseCheck::Full);
+        let mut outdated_fields = Vec::new();
         if !candidate.deviations.is_empty() {
             let mut findings = self.compare_with_production(scope, Side::Candidate);
             let own_deviations: Vec<_> = (findings.deviations)
@@ -283,6 +301,8 @@ impl Round {
                     && !is_at(&findings.deviations, deviation)
                     && is_at(&reference.deviations, deviation)
             });
+            let excused =
+                excused.inspect(|it| outdated_fields.push((it.channel, it.field.clone())));
             // The candidate's value is production's only up to noise.
             let noise = excused.filter(|deviation| is_at(&all_deviations, deviation));
             candidate.noise.extend(noise.map(Noise::from));
@@ -301,12 +321,17 @@ impl Round {
         let is_read = is_safe_method(&capture.exchange.request.method);
         let has_unanswered_call =
             self.control.list_calls().any(|call| call.answer == CallAnswer::Unanswered);
+        let with_inputs = candidate.deviations.iter().filter(|found| self.has_input_term(found));
         RoundResult {
+            input_fields: with_inputs.map(|found| found.field.clone()).collect(),
             has_unanswered_call,
             needs_second_draw: candidate.needs_second_draw,
             reference: reference.deviations,
             candidate: candidate.deviations,
             restored_count: 0,
+            outdated_fields,
+            is_replaced_repetition: false,
+            repeated_fields: Vec::new(),
             noise: candidate.noise,
             production,
             is_control_usable: get_status(&self.control.outcome)

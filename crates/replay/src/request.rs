@@ -9,6 +9,7 @@ use crate::context::RunContext;
 use crate::credentials::{AssumedSignature, SignatureChoice, restore_expired_tokens};
 use crate::http_client::WireRequest;
 
+#[derive(Clone)]
 pub(crate) struct PreparedRequest {
     /// The candidate's, then the control's.
     pub sides: Vec<(Request, WireRequest)>,

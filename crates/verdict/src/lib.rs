@@ -11,6 +11,7 @@ mod format;
 mod group;
 mod histogram;
 mod race;
+mod rare_paths;
 mod route;
 mod summary;
 mod timeline;
@@ -28,6 +29,7 @@ pub use difference::{
 pub use group::{DifferenceGroup, DifferenceGroups, Example, GroupKey, MAX_EXAMPLE_COUNT};
 pub use histogram::{DelayHistogram, DelayQuantiles, LatencyHistogram};
 pub use race::{Race, RaceSummary};
+pub use rare_paths::PathCounts;
 pub use route::{FieldCounts, RouteSummary, SideSummary, UnreproducedCounts};
 pub use summary::{MAX_ROUTE_COUNT, Occurrences, RefusalSummary, RunSummary};
 pub use timeline::Timeline;

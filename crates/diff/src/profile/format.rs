@@ -94,6 +94,13 @@ impl ValueFormat {
         self.has_few_values() && self.sample_count >= SAMPLES_PER_CHOICE * self.values.len()
     }
 
+    /// Whether the values are a choice, or a few words, which are more likely all the choices than the first
+    /// samples of a random code.
+    pub fn may_be_set(&self) -> bool {
+        let has_only_words = self.character_classes & classify_characters("0") == 0;
+        self.is_choice() || has_only_words && self.values.len() <= MAX_WORD_COUNT
+    }
+
     pub fn has_few_values(&self) -> bool {
         self.values.len() <= MAX_CHOICE_COUNT
     }
@@ -122,11 +129,7 @@ impl ValueFormat {
     /// Whether the control could have produced `candidate` where it produced `control`. Values that
     /// follow a sequence can be any distance apart, so the distance counts only if `is_random`.
     pub fn accepts(&self, control: &str, candidate: &str, is_random: bool) -> bool {
-        // A few words are more likely all the choices than the first samples of a random code.
-        let has_only_words = self.character_classes & classify_characters("0") == 0;
-        if is_random
-            && (self.is_choice() || (has_only_words && self.values.len() <= MAX_WORD_COUNT))
-        {
+        if is_random && self.may_be_set() {
             return self.values.contains(&xxh3_64(candidate.as_bytes()));
         }
         let length_slack = self.max_length - self.min_length;

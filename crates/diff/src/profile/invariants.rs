@@ -12,6 +12,7 @@ use super::FieldProfile;
 use super::duration::parse_quantity;
 use super::format::ValueFormat;
 use super::noise::MIN_DRAW_COUNT;
+use crate::clearing::ControlChanges;
 use crate::deviation::{ChangedTerm, Deviation};
 use crate::round::{Round, RoundResult};
 use crate::scope::Scope;
@@ -25,6 +26,8 @@ const FIXED_CHOICE_ROUND_COUNT: usize = 16;
 const MAX_EQUAL_ROUND_COUNT: usize = 10;
 /// After this many such requests, the control's other choices are too rare for the test.
 const MAX_CHOICE_TEST_COUNT: u8 = 3;
+/// A control that has a value of the request in this many rounds has not drawn it.
+const MAX_INPUT_ROUND_COUNT: usize = 32;
 /// A longer number may be a code, whose digits are independent.
 const MAX_QUANTITY: f64 = 1e12;
 /// Two random values rarely have this many equal characters in a row.
@@ -143,8 +146,12 @@ impl RoundResult {
 /// What the rounds so far show about one field.
 enum Finding {
     Chance,
-    Undecided { needs_new_processes: bool },
+    Undecided {
+        needs_new_processes: bool,
+    },
     Regression(DifferenceKind),
+    /// The noise is a deviation in the rounds that have it.
+    Deviation,
 }
 
 impl FieldProfile {
@@ -178,9 +185,10 @@ impl FieldProfile {
     }
 
     /// Whether earlier requests have shown all that a second round could about the differences in `result`.
-    fn is_known_as_random(&self, at: &Deviation, result: &RoundResult) -> bool {
+    fn is_known_as_random(&self, at: &Deviation, (round, result): (&Round, &RoundResult)) -> bool {
         let is_random = |noise: &Noise| {
             !noise.has_known_term
+                && !round.has_input_term(&noise.deviation)
                 && (!self.has_constant_part
                     || noise.deviation.terms.iter().all(|term| self.has_only_random_bytes(term)))
         };
@@ -215,7 +223,7 @@ impl FieldProfile {
 
     /// Looks for a part of the value that is constant on each side, and differs between them.
     fn check_constants(&mut self, at: &Deviation, samples: &[(&Round, &RoundResult)]) -> Finding {
-        if samples.is_empty() || (samples.len() == 1 && self.is_known_as_random(at, samples[0].1)) {
+        if samples.is_empty() || (samples.len() == 1 && self.is_known_as_random(at, samples[0])) {
             return Finding::Chance;
         }
         let mut features: Option<HashSet<_>> = None;
@@ -239,6 +247,47 @@ impl FieldProfile {
         }
         self.has_process_part = true;
         Finding::Chance
+    }
+
+    /// Tests whether the control has one value on this request, while the candidate has others. `is_constant` selects
+    /// the deviations in whose terms the control has not varied.
+    fn check_fixed_control(
+        &mut self,
+        at: &Deviation,
+        samples: &[(&Round, &RoundResult)],
+        is_constant: impl Fn(&Deviation) -> bool,
+    ) -> Finding {
+        let is_suspect = |it: &Deviation| it.is_at(at) && !it.terms.is_empty() && is_constant(it);
+        let suspects = Vec::from_iter(samples.iter().map(|(round, result)| {
+            let found = result.noise.iter().map(|it| &it.deviation).find(|it| is_suspect(it))?;
+            Some(round.has_input_term(found))
+        }));
+        let is_input = suspects.contains(&Some(true));
+        let count = suspects.iter().flatten().count();
+        // `check_constants` asks for a second round, unless the value is known as random or as its process's.
+        let is_known = !is_input
+            && (samples.len() == 1 || self.has_process_part)
+            && !self.formats.iter().any(ValueFormat::is_choice);
+        if count == 0 || self.is_duration || is_known {
+            return Finding::Chance;
+        }
+        if count >= FIXED_CHOICE_ROUND_COUNT {
+            return Finding::Regression(at.kind);
+        }
+        let equal_count = suspects.iter().rev().take_while(|it| it.is_none()).count();
+        match is_input {
+            true if samples.len() >= MAX_INPUT_ROUND_COUNT
+                && equal_count >= MAX_EQUAL_ROUND_COUNT =>
+            {
+                Finding::Deviation
+            }
+            false if self.fixed_control_test_count >= MAX_CHOICE_TEST_COUNT => Finding::Chance,
+            false if equal_count >= MAX_EQUAL_ROUND_COUNT => {
+                self.fixed_control_test_count += u8::from(equal_count == MAX_EQUAL_ROUND_COUNT);
+                Finding::Chance
+            }
+            _ => Finding::Undecided { needs_new_processes: false },
+        }
     }
 
     /// Tests whether the candidate has one value while the control has several. Once a field has passed,
@@ -319,6 +368,7 @@ impl Scope<'_> {
         &self,
         rounds: &[Round],
         results: &mut [RoundResult],
+        control_changes: &ControlChanges,
     ) -> Vec<(String, bool)> {
         for result in &mut *results {
             let length = result.candidate.len() - std::mem::take(&mut result.restored_count);
@@ -352,24 +402,48 @@ impl Scope<'_> {
         let is_undecided = has_fixed_choice && results.len() < MAX_EQUAL_ROUND_COUNT;
         let mut undecided_fields = Vec::from_iter(is_undecided.then(Default::default));
         drop(profile);
+        // The virtual clock stands still, so the control's time varies only between requests.
+        let is_constant = |found: &Deviation| {
+            let is_time =
+                |it: &ChangedTerm| self.compare_times(&it.reference, &it.actual).is_some();
+            !control_changes.has_variation(found, true) && !found.terms.iter().any(is_time)
+        };
         for at in fields {
             let mut profile = self.settings.profile.write();
             let samples =
                 Vec::from_iter(indexes.iter().map(|&index| (&rounds[index], &results[index])));
-            let mut finding = Finding::Chance;
+            let mut outcome = Finding::Chance;
             profile.update_field(self.route, &at.field, |field| {
-                finding = match field.check_constants(&at, &samples) {
+                let mut finding = match field.check_constants(&at, &samples) {
                     Finding::Chance => field.check_choice(&at, &samples),
                     finding => finding,
                 };
+                if !matches!(
+                    finding,
+                    Finding::Regression(_) | Finding::Undecided { needs_new_processes: true }
+                ) {
+                    finding = match field.check_fixed_control(&at, &samples, is_constant) {
+                        Finding::Chance => finding,
+                        finding => finding,
+                    };
+                }
                 if matches!(finding, Finding::Chance) && field.edges.request_draw() {
                     finding = Finding::Undecided { needs_new_processes: false };
                 }
+                outcome = finding;
             });
-            match finding {
+            match outcome {
                 Finding::Chance => {}
                 Finding::Undecided { needs_new_processes } => {
                     undecided_fields.push((at.field, needs_new_processes));
+                }
+                Finding::Deviation => {
+                    for result in &mut *results {
+                        let noise = result.noise.iter().map(|noise| &noise.deviation);
+                        let found = noise.into_iter().find(|it| it.is_at(&at) && is_constant(it));
+                        result.restored_count += usize::from(found.is_some());
+                        result.candidate.extend(found.cloned());
+                    }
                 }
                 Finding::Regression(kind) => {
                     if kind == DifferenceKind::Reused {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
-use shadowtee_verdict::DifferenceKind;
+use shadowtee_verdict::{DifferenceKind, PathCounts, Side};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use self::choices::ChoiceBalance;
@@ -25,7 +25,6 @@ pub(crate) use self::invariants::Noise;
 pub(crate) use self::reuse::ReuseCheck;
 use self::reuse::SeenValues;
 use crate::deviation::Deviation;
-use crate::text::is_separator;
 
 /// Nothing is learned about further fields.
 const MAX_FIELD_COUNT: usize = 1 << 15;
@@ -73,7 +72,9 @@ struct FieldProfile {
     choices: ChoiceBalance,
     /// How many requests have tested whether the candidate's values vary too.
     choice_test_count: u8,
-    /// Whether they do not. The empty field has that for any field of its route.
+    /// In how many requests the control has had one value although the candidate had another in a few rounds.
+    fixed_control_test_count: u8,
+    /// Whether the candidate's values do not vary. The empty field has that for any field of its route.
     has_fixed_choice: bool,
     /// Whether it reports the time that the request took.
     is_duration: bool,
@@ -83,6 +84,8 @@ struct FieldProfile {
     is_unstable: bool,
     /// Whether executions of the control on one state have differed in it, for whatever reason.
     has_varied: bool,
+    /// In how many requests each side alone has had a rare path here.
+    rare_path_counts: PathCounts,
     /// Whether the candidate has differed here in only some rounds, and restarts showed no such control.
     is_intermittent: bool,
     /// Whether the candidate has had production's value with two sets of inputs, and the control with neither.
@@ -149,7 +152,7 @@ impl Profile {
     /// Whether `field` has values that a client may send back, and that are no choice from a set.
     pub fn is_identifier(&self, route: &str, field: &str) -> bool {
         self.get_field(route, field)
-            .is_some_and(|field| field.formats.iter().any(|format| !format.is_choice()))
+            .is_some_and(|field| field.formats.iter().any(|format| !format.may_be_set()))
     }
 
     pub fn is_unordered(&self, route: &str, field: &str) -> bool {
@@ -169,7 +172,7 @@ impl Profile {
         self.get_field(route, field).is_some_and(|field| field.is_unstable)
     }
 
-    /// Whether a difference in `field` that only some executions show can be chance.
+    /// Whether the control has varied in `field` on some request of the route. That alone clears no difference.
     pub fn does_control_vary(&self, route: &str, field: &str) -> bool {
         self.get_field(route, field).is_some_and(|field| {
             field.has_varied || field.is_unstable || field.variation == Some(Variation::Random)
@@ -197,6 +200,15 @@ impl Profile {
                 it.uncheckable_kinds.push(deviation.kind)
             });
         }
+    }
+
+    /// Whether the control alone has a rare path at `field` too, and not significantly less often than the candidate.
+    pub fn is_rare_path(&self, route: &str, field: &str) -> bool {
+        self.get_field(route, field).is_some_and(|field| field.rare_path_counts.is_balanced())
+    }
+
+    pub fn count_rare_path(&mut self, route: &str, field: &str, side: Side) {
+        self.update_field(route, field, |field| field.rare_path_counts.add_request(side));
     }
 
     pub fn is_intermittent(&self, route: &str, field: &str) -> bool {
@@ -246,10 +258,11 @@ impl Profile {
     }
 
     /// Records a `deviation` between two executions of the control, also for the effects whose
-    /// route is unknown.
+    /// route is unknown if it [`Deviation::may_be_passed_on`].
     pub fn record_variation(&mut self, route: &str, deviation: &Deviation, variation: Variation) {
         let mut is_new = false;
-        for route in [route, ""] {
+        let is_shared = route.is_empty() || deviation.may_be_passed_on(variation);
+        for route in [route].into_iter().chain(is_shared.then_some("")) {
             if deviation.kind == DifferenceKind::Reordered {
                 let array = deviation.field.strip_suffix("[]").unwrap_or(&deviation.field);
                 let arrays = match variation {
@@ -272,11 +285,8 @@ impl Profile {
                 }
                 is_new |= before != (field.variation, field.max_term_counts);
                 for term in &deviation.terms {
-                    field.has_unaligned_text |= variation == Variation::Random
-                        && !term
-                            .reference
-                            .matches(is_separator)
-                            .eq(term.actual.matches(is_separator));
+                    field.has_unaligned_text |=
+                        variation == Variation::Random && !term.is_aligned();
                     if variation == Variation::Random {
                         field.record_random_term(term);
                     }

@@ -7,12 +7,8 @@ use super::duration::parse_quantities;
 use super::reuse::{Occurrence, ReuseCheck};
 use super::{FieldProfile, Inputs, Noise, Profile, Variation, hash_field};
 use crate::deviation::{ChangedTerm, Deviation, ValueSummary};
-use crate::identifier::{
-    Generated, ValueRelations, are_independent, looks_random, names_new_resource,
-};
-use crate::pair::{
-    Findings, MIN_DISTINCTIVE_LENGTH, contains_field, has_production_value, is_cookie_value,
-};
+use crate::identifier::{Generated, ValueRelations, looks_random, names_new_resource};
+use crate::pair::{Findings, contains_field, has_production_value, is_cookie_value};
 use crate::round::Round;
 use crate::scope::Scope;
 use crate::text::list_value_pairs;
@@ -271,15 +267,7 @@ impl Scope<'_> {
             Inputs::Different => Variation::Derived,
         };
         for deviation in deviations {
-            let is_generated = |term: &ChangedTerm| match is_digits(&term.actual) {
-                true => term.actual.len() >= MIN_DISTINCTIVE_LENGTH,
-                false => {
-                    let name = deviation.get_name(term);
-                    Generated::classify(name, &term.reference, &term.actual).is_some()
-                        || (term.actual.contains(char::is_alphabetic)
-                            && are_independent(&term.reference, &term.actual))
-                }
-            };
+            let is_generated = |term| deviation.is_generated(term);
             if are_processes_new
                 || profile.get_variation(self.route, &deviation.field) >= Some(variation)
                 || (!deviation.terms.is_empty() && deviation.terms.iter().all(is_generated))

@@ -138,3 +138,26 @@ fn calls_without_context_are_paired_only_if_they_are_equal() {
     let transaction = Effect::Transaction(write(&[("orders", "", "id=1")]).rows);
     assert_eq!([&reordered, &wrong, &transaction].map(is_paired), [true, false, false]);
 }
+
+#[test]
+fn a_routes_random_choice_excuses_no_job_but_its_generated_identifier_does() {
+    let mut session = Session::new();
+    for _ in 0..40 {
+        session.state = Default::default();
+        session.describe_service("POST /a", |execution| {
+            let (courier, code) =
+                (11 + execution.random.draw_below(3), execution.random.draw_uuid());
+            write(&[("orders", "", &format!("id=1,courier={courier},code={code}"))])
+        });
+    }
+    let codes = [1, 2].map(|seed| Random(seed).draw_uuid());
+    for (courier, expected) in [(11, true), (13, false)] {
+        let [candidate, control] =
+            [(courier, &codes[0]), (11, &codes[1])].map(|(courier, code)| {
+                let row = format!("id=1,courier={courier},code={code}");
+                Effect::Transaction(write(&[("orders", "", &row)]).rows)
+            });
+        let (keys, time) = (&mut KeyMap::default(), CAPTURE_TIME.parse().unwrap());
+        assert_eq!(session.comparator.pair_effects(keys, [&candidate, &control], time), expected);
+    }
+}

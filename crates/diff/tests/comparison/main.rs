@@ -7,6 +7,7 @@ mod constants;
 mod divergence;
 mod documents;
 mod effects;
+mod evidence;
 mod generated_services;
 mod identifiers;
 mod known_issues;

@@ -482,9 +482,8 @@ fn an_intermittent_wrong_reference_to_productions_keys_is_no_constant() {
 }
 
 #[test]
-#[should_panic(expected = "SERIAL-2")]
 fn an_intermittent_wrong_reference_to_a_sequences_keys_does_not_match() {
-    assert_ne!(describe_intermittent_reference(2), "match", "SERIAL-2");
+    assert_ne!(describe_intermittent_reference(2), "match");
 }
 
 #[test]

@@ -14,7 +14,7 @@ const EXTRA_CAPACITY: usize = 128;
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct InvalidRequest;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct WireRequest {
     pub(super) message: Message,
     /// Decodes the response, if the request is one of gRPC, gRPC-Web or Connect.
@@ -23,7 +23,7 @@ pub(crate) struct WireRequest {
     pub accepted_codings: Headers,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) enum Message {
     Http1 { bytes: Vec<u8>, is_head: bool },
     Http2(Box<Http2Request>),

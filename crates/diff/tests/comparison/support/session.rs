@@ -11,7 +11,7 @@ use shadowtee_verdict::{Comparison, Disposition, VerdictKind};
 
 use super::*;
 
-const MAX_ROUND_COUNT: usize = 64;
+const MAX_ROUND_COUNT: usize = 128;
 const RUN_TRAITS: RunTraits =
     RunTraits { has_database: true, has_message_sink: false, has_virtual_clock: true };
 
@@ -189,14 +189,8 @@ impl Session {
         };
         let (round, caveats) =
             (execute_round(self, 0, Repetition::default()), self.caveats.clone());
-        let has_no_response = [&production.capture.exchange.outcome, &round.control.outcome]
-            .iter()
-            .all(|outcome| outcome.response().is_none());
         let mut rounds =
             Reexecution::from_first_execution(&self.comparator, round, caveats, Measuring::IfDue);
-        if has_no_response {
-            rounds.withhold_verdict(shadowtee_verdict::InconclusiveReason::ProductionFailed);
-        }
         let mut round_count = 1;
         while let Some(repetition) = rounds.get_repetition() {
             let round = execute_round(self, round_count, repetition);

@@ -307,6 +307,18 @@ impl KeyView {
         .collect()
     }
 
+    /// Returns when production answered the writer of the oldest version that the candidate has accessed in
+    /// `activities`, and that `other` hides.
+    pub fn find_hidden_write_time(
+        &self,
+        other: &Self,
+        activities: &[KeyActivity; 2],
+    ) -> Option<Timestamp> {
+        let keys = activities[Side::Candidate as usize].accessed_keys.iter();
+        let hidden = keys.filter(|key| other.private_keys.contains(key));
+        hidden.filter_map(|key| Some(self.find_version(Side::Candidate, key)?.order.0)).min()
+    }
+
     /// Adds the changes of an execution on this view to the log, and returns the session's keys after it.
     /// Production answered its request at `time`.
     pub fn add_changes(&self, activities: &[KeyActivity; 2], time: Timestamp) -> SessionKeys {

@@ -3,8 +3,9 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
+use shadowtee_capture::SlotRange;
 use shadowtee_diff::{Effect, EffectSelection, Reexecution};
-use shadowtee_verdict::{Side, VerdictKind};
+use shadowtee_verdict::{InconclusiveReason, Side, VerdictKind};
 
 use super::{Outcome, RequestReplay};
 use crate::ReplayError;
@@ -16,6 +17,8 @@ use crate::engine::{Engine, SessionMemory};
 
 /// How long a request that has used Redis waits for the writes of earlier requests.
 const WRITER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A request that fills a cache has read its value at most this long before its response.
+const MAX_FILL_DELAY: Duration = Duration::from_secs(1);
 
 impl RequestReplay<'_> {
     /// Returns the first `execution`, or a repetition on the keys that production more likely had.
@@ -83,24 +86,74 @@ impl RequestReplay<'_> {
         *keys = self.engine.keys.create_view(keys, end).add_changes(&activities, end);
     }
 
-    /// A mismatch proves nothing if it needs a key that other sessions have written differently on the two
-    /// sides. The candidate's next write of that key may be in another partition.
+    /// A mismatch proves nothing if it needs a key that other sessions have written differently on the two sides,
+    /// or one of the candidate alone whose next write the request may lack.
     pub(super) async fn check_unequal_keys(
         &self,
         rounds: &mut Reexecution,
-        Outcome { view, execution, .. }: &Outcome,
+        best: &Outcome,
     ) -> Result<(), ReplayError> {
-        let comparator = &self.engine.context.comparator;
+        let (comparator, activities) = (&self.engine.context.comparator, &best.execution.keys);
         if rounds.get_verdict(comparator) != VerdictKind::Mismatch {
             return Ok(());
         }
-        let equal = self.keys.hide_shared_versions(&execution.keys, |[own, other]| own != other);
-        if !self.keys.list_differences(&equal, &execution.keys).is_empty()
-            && rounds.is_changed_in(comparator, &self.execute_on_keys(view, &equal).await?.round)
-        {
-            rounds.record_unequal_state(comparator);
+        let is_needed = async |keys: &KeyView| {
+            Ok::<_, ReplayError>(
+                !self.keys.list_differences(keys, activities).is_empty()
+                    && rounds.is_changed_in(
+                        comparator,
+                        &self.execute_on_keys(&best.view, keys).await?.round,
+                    ),
+            )
+        };
+        let [equal, with_added] = [false, true].map(|keeps_added_keys| {
+            self.keys.hide_shared_versions(activities, |[candidate, control]| {
+                candidate != control && (control.is_some() || !keeps_added_keys)
+            })
+        });
+        let has_added_key = !equal.list_differences(&with_added, activities).is_empty();
+        let hides_added_keys =
+            has_added_key && Box::pin(self.may_lack_invalidation(best, &equal)).await?;
+        if is_needed(if hides_added_keys { &equal } else { &with_added }).await? {
+            rounds.withhold_verdict(InconclusiveReason::State);
         }
         Ok(())
+    }
+
+    /// Whether a value that `equal` hides from the candidate can have been right when it was written, and the
+    /// request that has replaced it since may be another partition's, or have overlapped this one.
+    async fn may_lack_invalidation(
+        &self,
+        best: &Outcome,
+        equal: &KeyView,
+    ) -> Result<bool, ReplayError> {
+        let (Engine { context, production, keys, .. }, execution) = (self.engine, &best.execution);
+        // No earlier state shows what a provider or another key would have given.
+        let has_other_source = execution.round.control.list_calls().next().is_some()
+            || execution.keys[Side::Control as usize].has_access();
+        if execution.reads.tables.is_empty() && !has_other_source {
+            return Ok(false);
+        }
+        let call_window = context.run.spec.replay.call_window;
+        if context.slots.get() == Some(SlotRange::ALL) {
+            let later =
+                keys.create_view(&self.session.borrow().keys, self.subject.get_end() + call_window);
+            let later = later.wait_for_update(WRITER_TIMEOUT).await;
+            if self.keys.list_differences(&later, &execution.keys).is_empty() {
+                return Ok(false);
+            }
+        }
+        let write_time = self.keys.find_hidden_write_time(equal, &execution.keys);
+        let read_time = write_time.map(|time| time - MAX_FILL_DELAY);
+        let Some(time) = read_time.filter(|&time| {
+            self.has_states && !has_other_source && time >= production.get_horizon()
+        }) else {
+            return Ok(true);
+        };
+        let state = production.describe_branch(time).state;
+        let view = View { state, time: best.view.time, ..View::default() };
+        let earlier = self.execute_on_keys(&view, equal).await?;
+        Ok(!context.comparator.is_control_repeated(&earlier.round, &execution.round))
     }
 
     async fn execute_on_keys(&self, view: &View, keys: &KeyView) -> Result<Execution, ReplayError> {

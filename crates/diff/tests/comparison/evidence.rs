@@ -1,0 +1,188 @@
+//! Only what the control does on the same request, in the same term, clears a difference of the candidate.
+
+use std::cell::Cell;
+
+use crate::support::*;
+
+/// Returns a function that gives the index of the round to which an execution belongs.
+fn create_round_counter() -> impl Fn(Execution) -> Option<u64> {
+    let execution_count = Cell::new(0);
+    move |execution| {
+        execution.is_alone.then(|| execution_count.replace(execution_count.get() + 1) / 2)
+    }
+}
+
+/// Puts `text` in the response, a call, or a row.
+fn emit_text(behavior: Behavior, channel_index: usize, text: &str) -> Behavior {
+    match channel_index {
+        0 => behavior.with_header("x-text", text),
+        1 => behavior.with_call("POST /messages", &format!(r#"{{"text":"{text}"}}"#)),
+        _ => behavior.with_row("messages", "", &format!("id=1,text={text}")),
+    }
+}
+
+/// A generated request, whose candidate has a wrong amount in some rounds.
+#[derive(Clone, Copy, Debug)]
+struct Scenario {
+    channel_index: usize,
+    /// A bit for each round with the wrong amount.
+    wrong_rounds: u64,
+    has_accepted_difference: bool,
+    /// Whether a random code follows the amount in its text.
+    has_noisy_term: bool,
+    has_noisy_field: bool,
+    /// Whether the control has varied in the amount on an earlier request.
+    has_earlier_variation: bool,
+}
+
+impl Scenario {
+    fn execute(self, execution: Execution, amount: u64) -> Behavior {
+        let code = match self.has_noisy_term {
+            true => execution.random.draw_text(HEX, 16),
+            false => "nothing".into(),
+        };
+        let id = if self.has_noisy_field { execution.random.draw_uuid() } else { "none".into() };
+        let version = execution.select(1, 1 + u8::from(self.has_accepted_difference));
+        let response = respond_ok(&format!(r#"{{"version":{version},"trace":"{id}"}}"#));
+        emit_text(response, self.channel_index, &format!("Paid {amount} cents. Track with {code}"))
+    }
+
+    fn describe(self, seed: u64) -> String {
+        let rule = r#"rule = [{ action = "accept", field = "body.version", reason = "New" }]"#;
+        let mut session = Session { seed, ..Session::with_rules(rule) };
+        if self.has_earlier_variation {
+            // Both sides have an outdated cache in the second round.
+            let count_round = create_round_counter();
+            session.describe_service("POST /a", |execution| {
+                self.execute(execution, if count_round(execution) == Some(1) { 1900 } else { 2000 })
+            });
+        }
+        let count_round = create_round_counter();
+        session.describe_service("POST /a", |execution| {
+            let is_wrong =
+                count_round(execution).is_some_and(|it| self.wrong_rounds >> it & 1 == 1);
+            self.execute(execution, execution.select(2250, if is_wrong { 1750 } else { 2250 }))
+        })
+    }
+}
+
+/// Iterates over a scenario of `seed` with each combination of what must not change its verdict.
+fn list_scenarios(seed: u64, wrong_rounds: u64) -> impl Iterator<Item = Scenario> {
+    (0..16).map(move |bits| Scenario {
+        channel_index: Random(seed).fork(0).draw_below(3),
+        wrong_rounds,
+        has_accepted_difference: bits & 1 != 0,
+        has_noisy_term: bits & 2 != 0,
+        has_noisy_field: bits & 4 != 0,
+        has_earlier_variation: bits & 8 != 0,
+    })
+}
+
+#[test]
+fn no_accepted_difference_noise_or_clean_round_turns_a_finding_into_a_match() {
+    for seed in 0..60 {
+        // The first round is wrong, and from none to all of the others are.
+        let [left, right] = [1, 2].map(|index| Random(seed).fork(index).0);
+        let wrong_rounds = 1 | [0, left & right, left, left | right, !0][seed as usize % 5];
+        for scenario in list_scenarios(seed, wrong_rounds) {
+            let description = scenario.describe(seed);
+            let is_finding =
+                description.starts_with("mismatch") || description.starts_with("not_reproduced");
+            assert!(is_finding, "seed {seed}, {scenario:?}: {description}");
+        }
+    }
+}
+
+#[test]
+fn the_same_scenarios_match_without_a_wrong_round() {
+    for seed in 0..60 {
+        for scenario in list_scenarios(seed, 0) {
+            let description = scenario.describe(seed);
+            assert!(description.starts_with("match"), "seed {seed}, {scenario:?}: {description}");
+        }
+    }
+}
+
+#[test]
+fn a_random_value_in_place_of_the_requests_is_a_mismatch_after_any_number_of_draws() {
+    let mut session = Session::new();
+    let insert = |key: &str| respond_ok("{}").with_row("orders", "", &format!("id=1,key={key}"));
+    for _ in 0..700 {
+        let description = session.describe_service("POST /a", |it| insert(&it.random.draw_uuid()));
+        assert_eq!(description, "match");
+    }
+    let key = Random(1).draw_uuid();
+    let description = session.describe_service(&format!("POST /a?key={key}"), |execution| {
+        insert(&execution.select(key.clone(), execution.random.draw_uuid()))
+    });
+    assert_eq!(description, "mismatch; orders.key changed");
+}
+
+const STORES: [&str; 2] = ["north", "south"];
+
+/// Returns a session that has seen the control choose one of `STORES` at random.
+fn learn_stores(seed: u64, channel_index: usize) -> Session {
+    let mut session = Session { seed, ..Session::new() };
+    for _ in 0..20 {
+        let description = session.describe_service("POST /a", |execution| {
+            emit_text(respond_ok("{}"), channel_index, STORES[execution.random.draw_below(2)])
+        });
+        assert_eq!(description, "match", "seed {seed}");
+    }
+    session
+}
+
+#[test]
+fn a_random_choice_in_place_of_a_stored_one_is_no_match() {
+    for seed in 0..30 {
+        let channel_index = seed as usize % 3;
+        let mut session = learn_stores(seed, channel_index);
+        let mut descriptions = (0..12).map(|_| {
+            session.describe_service("POST /a", |execution| {
+                let store = STORES[execution.select(0, execution.random.draw_below(2))];
+                emit_text(respond_ok("{}"), channel_index, store)
+            })
+        });
+        assert!(descriptions.any(|it| it != "match"), "seed {seed}");
+    }
+}
+
+#[test]
+fn another_choice_than_the_requests_in_one_round_is_no_match() {
+    for channel_index in 0..3 {
+        let (mut session, count_round) = (learn_stores(0, channel_index), create_round_counter());
+        let description = session.describe_service("POST /a?store=north", |execution| {
+            let is_wrong = count_round(execution) == Some(0) && execution.role == Role::Candidate;
+            emit_text(respond_ok("{}"), channel_index, STORES[usize::from(is_wrong)])
+        });
+        assert!(description.starts_with("not_reproduced"), "{channel_index}: {description}");
+    }
+}
+
+#[test]
+fn a_wrong_amount_beside_a_random_path_is_a_mismatch() {
+    let mut unreproduced_count = 0;
+    for seed in 0..400 {
+        let mut session = Session { seed, ..Session::new() };
+        for index in 0..2 {
+            let description = session.describe_service("POST /a", |execution| {
+                let (choice, total) = (execution.random.draw_below(2), execution.select(500, 501));
+                match seed % 2 {
+                    0 => respond_ok("{}").with_call(
+                        ["POST /alpha", "POST /beta"][choice],
+                        &format!(r#"{{"total":{total}}}"#),
+                    ),
+                    _ => {
+                        respond_ok(&format!(r#"{{"store":"{}","total":{total}}}"#, STORES[choice]))
+                    }
+                }
+            });
+            // The control takes the other path in each of a first request's 8 rounds once in 256 times.
+            let is_unreproduced = index == 0 && description.starts_with("incomplete_recording");
+            unreproduced_count += u32::from(is_unreproduced);
+            let is_expected = is_unreproduced || description.starts_with("mismatch");
+            assert!(is_expected, "seed {seed}, {index}: {description}");
+        }
+    }
+    assert!(unreproduced_count <= 2, "{unreproduced_count}");
+}
