@@ -6,7 +6,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::differences::scrub_and_truncate;
 use crate::identifier::{FieldName, Generated, are_independent};
 use crate::pair::MIN_DISTINCTIVE_LENGTH;
-use crate::profile::Variation;
 use crate::scope::Scope;
 use crate::text::is_separator;
 use crate::timestamp::Time;
@@ -66,11 +65,10 @@ impl Deviation {
         self.terms.is_empty() && self.kind != DifferenceKind::Reordered
     }
 
-    /// Whether a request's `variation` here excuses a job's value too. A job may pass on what a request has generated.
+    /// Whether a request's noise here excuses a job's value too. A job may pass on what a request has generated.
     /// It has no reason to share a request's short random number or word, and its own are measured in the stores.
-    pub(crate) fn may_be_passed_on(&self, variation: Variation) -> bool {
-        variation != Variation::Random
-            || self.channel.is_captured()
+    pub(crate) fn may_be_passed_on(&self) -> bool {
+        self.channel.is_captured()
             || self
                 .terms
                 .iter()

@@ -113,8 +113,8 @@ impl Scope<'_> {
             if samples.len() >= MIN_ROUND_COUNT && UNITS_PER_SECOND.iter().any(is_duration) {
                 let mut profile = self.settings.profile.write();
                 // In virtual time, the control reports the same duration in each execution.
-                profile.record_variation(self.route, deviation, Variation::Random);
                 for route in [self.route, ""] {
+                    profile.record_variation(route, deviation, Variation::Random);
                     profile.update_field(route, &deviation.field, |it| it.is_duration = true);
                 }
                 profile.version += 1;

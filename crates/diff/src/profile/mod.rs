@@ -261,7 +261,7 @@ impl Profile {
     /// route is unknown if it [`Deviation::may_be_passed_on`].
     pub fn record_variation(&mut self, route: &str, deviation: &Deviation, variation: Variation) {
         let mut is_new = false;
-        let is_shared = route.is_empty() || deviation.may_be_passed_on(variation);
+        let is_shared = route.is_empty() || deviation.may_be_passed_on();
         for route in [route].into_iter().chain(is_shared.then_some("")) {
             if deviation.kind == DifferenceKind::Reordered {
                 let array = deviation.field.strip_suffix("[]").unwrap_or(&deviation.field);
