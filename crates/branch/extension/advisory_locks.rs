@@ -2,7 +2,7 @@
 
 use core::ffi::c_int;
 
-use crate::support::{Call, get_arguments};
+use crate::support::{Call, export_sql_function, get_arguments};
 use crate::{connection, pg};
 
 #[derive(Clone, Copy)]
@@ -12,6 +12,17 @@ pub enum Operation {
     LockInTransaction,
     TryLockInTransaction,
     Unlock,
+}
+
+export_sql_function!(get_lock_offset);
+/// Returns what the connection's advisory locks have in `objsubid` besides their number of keys. `install.sql` makes
+/// `pg_locks` subtract it.
+unsafe fn get_lock_offset(_: Call) -> pg::Datum {
+    connection::get_branch().map_or(0, |_| compute_lock_offset().into())
+}
+
+fn compute_lock_offset() -> u16 {
+    (connection::get_branch_index() + 1) * 4
 }
 
 pub unsafe fn change_lock(call: Call, operation: Operation, mode: u32) -> pg::Datum {
@@ -25,7 +36,7 @@ pub unsafe fn change_lock(call: Call, operation: Operation, mode: u32) -> pg::Da
         locktag_field2: high_key as u32,
         locktag_field3: low_key as u32,
         // PostgreSQL stores only the number of keys here.
-        locktag_field4: (connection::get_branch_index() + 1) * 4 + keys.len() as u16,
+        locktag_field4: compute_lock_offset() + keys.len() as u16,
         locktag_type: pg::LOCKTAG_ADVISORY as u8,
         locktag_lockmethodid: pg::USER_LOCKMETHOD as u8,
     };

@@ -76,6 +76,7 @@ pub const PG_MAJORVERSION_NUM: u32 = 16;
 pub const PG_MAJORVERSION_NUM: u32 = 17;
 #[cfg(any(postgres = "18"))]
 pub const PG_MAJORVERSION_NUM: u32 = 18;
+pub const PG_SQL_ASCII: pg_enc = 0;
 pub const PG_UTF8: pg_enc = 6;
 pub const PG_WAIT_CLIENT: u32 = 100663296;
 pub const PG_WAIT_LOCK: u32 = 50331648;
@@ -3848,6 +3849,7 @@ unsafe extern "C" {
     pub fn GetCurrentStatementStartTimestamp() -> TimestampTz;
     pub fn GetCurrentSubTransactionId() -> SubTransactionId;
     pub fn GetCurrentTransactionId() -> TransactionId;
+    pub fn GetDatabaseEncoding() -> c_int;
     pub fn GetHeapamTableAmRoutine() -> *const TableAmRoutine;
     pub fn GetTopTransactionId() -> TransactionId;
     pub fn GetUserId() -> Oid;

@@ -1,7 +1,8 @@
 //! Replaces built-in functions whose result or effect belongs to the branch.
 //!
 //! The server finds a built-in function in `fmgr_builtins` before it consults the catalog, so the
-//! replacements are written to that table. Outside a branch, each calls the original.
+//! replacements are written to that table. Outside a branch, each has the original's result, except
+//! for the applier's clock.
 
 use core::ptr::{from_mut, slice_from_raw_parts_mut};
 
@@ -9,12 +10,18 @@ use crate::advisory_locks::{self, Operation};
 use crate::support::{Call, to_str};
 use crate::{clock, connection, libc, notifications, pg, sequences};
 
-/// In a branch, `$original` evaluates `$body` with the branch's memory and the call's arguments.
+/// `$original` evaluates `$body` with the call's arguments. If that also takes the branch's memory, it does so only
+/// in a branch.
 macro_rules! replace {
-    (pg::$original:ident, |$branch:pat_param, $call:pat_param| $body:expr) => {{
-        unsafe extern "C" fn call_replacement(call: Call) -> pg::Datum {
+    (pg::$original:ident, |$branch:pat_param, $call:pat_param| $body:expr) => {
+        replace!(pg::$original, |call| {
             let Some($branch) = connection::get_branch() else { return pg::$original(call) };
             let $call = call;
+            $body
+        })
+    };
+    (pg::$original:ident, |$call:ident| $body:expr) => {{
+        unsafe extern "C" fn call_replacement($call: Call) -> pg::Datum {
             $body
         }
         find_entries(stringify!($original))
@@ -60,8 +67,8 @@ pub unsafe fn find_entries(symbol: &str) -> impl Iterator<Item = *mut pg::FmgrBu
 
 pub unsafe fn initialize() {
     set_table_protection(libc::PROT_READ | libc::PROT_WRITE);
-    replace!(pg::statement_timestamp, |_, call| clock::get_time(call, pg::statement_timestamp));
-    replace!(pg::clock_timestamp, |_, call| clock::get_time(call, pg::clock_timestamp));
+    replace!(pg::statement_timestamp, |call| clock::get_time(call, pg::statement_timestamp));
+    replace!(pg::clock_timestamp, |call| clock::get_time(call, pg::clock_timestamp));
     replace!(pg::timeofday, |_, call| clock::format_time_of_day(call));
     replace_time_input!(
         pg::timestamptz_in,

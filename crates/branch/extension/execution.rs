@@ -6,7 +6,7 @@ use crate::connection::{self, Role, with_lock};
 use crate::error::require_fallback;
 use crate::layout::{BranchMemory, FallbackReason, Log, MAX_ENTRY_COUNT};
 use crate::log::{Entry, Kind};
-use crate::support::ProcessCell;
+use crate::support::{Call, ProcessCell, export_sql_function};
 use crate::tuples::TupleId;
 use crate::{costs, pg, statement_limit};
 
@@ -168,6 +168,14 @@ impl Execution {
         }
         index
     }
+}
+
+export_sql_function!(report_transaction);
+/// Makes `read_transactions` return the worker's current transaction, as it does a service's.
+unsafe fn report_transaction(_: Call) -> pg::Datum {
+    connection::require_role(Role::Worker, "report_transaction");
+    HAS_REPORTED_ENTRIES.set(get_execution().is_some());
+    0
 }
 
 /// Gives the transaction its position in the commit order, or fails it after a reset.

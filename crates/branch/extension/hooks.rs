@@ -92,7 +92,11 @@ unsafe extern "C" fn check_object_access(
 ) {
     if connection::get_branch().is_some() {
         match access {
-            pg::OAT_FUNCTION_EXECUTE => function_policy::check_function(object_id),
+            pg::OAT_FUNCTION_EXECUTE => {
+                // After a procedure's `COMMIT`, a simple expression of PL/pgSQL reaches no other hook.
+                clock::set_transaction_time();
+                function_policy::check_function(object_id);
+            }
             pg::OAT_POST_CREATE => {
                 let catalog = to_str(pg::get_rel_name(class_id));
                 let detail = format_args!("CREATE, which adds a row to {catalog}");

@@ -37,11 +37,12 @@ impl Output {
         self.write_bytes(&value.to_be_bytes());
     }
 
-    /// Converts `text` from the database's encoding to UTF-8.
+    /// Converts `text` from the database's encoding to UTF-8. That of an `SQL_ASCII` database can have any bytes.
     unsafe fn write_string(self, text: &CStr) {
         let length = text.count_bytes() as c_int;
-        let text =
-            CStr::from_ptr(pg::pg_server_to_any(text.as_ptr(), length, pg::PG_UTF8 as c_int));
+        let is_ascii = pg::GetDatabaseEncoding() == pg::PG_SQL_ASCII as c_int;
+        let encoding = if is_ascii { pg::PG_SQL_ASCII } else { pg::PG_UTF8 };
+        let text = CStr::from_ptr(pg::pg_server_to_any(text.as_ptr(), length, encoding as c_int));
         self.write_integer(text.count_bytes() as u32);
         self.write_bytes(text.to_bytes());
     }

@@ -1,6 +1,7 @@
 -- Production's event triggers must not see these statements.
 SET LOCAL session_replication_role = replica;
 SET LOCAL search_path = pg_catalog;
+SET LOCAL allow_system_table_mods = on;
 
 DO $$
 DECLARE
@@ -19,6 +20,9 @@ BEGIN
             ('get_routine', 'internal', 'table_am_handler'),
             ('mark_state', '', 'bigint'),
             ('set_horizon', 'state bigint', 'void'),
+            ('set_time', 'microseconds bigint', 'bigint'),
+            ('get_lock_offset', '', 'integer'),
+            ('report_transaction', '', 'void'),
             ('read_transactions', 'first_entry_index integer', 'bytea'),
             ('read_watched_rows', 'first_read_index integer', 'bytea')
         ) AS definitions (name, parameters, result_type)
@@ -30,6 +34,17 @@ BEGIN
         );
     END LOOP;
     CREATE ACCESS METHOD shadowtee_branch TYPE TABLE HANDLER shadowtee_branch.get_routine;
+    -- A branch sees only its own advisory locks, with PostgreSQL's tags.
+    EXECUTE format(
+        $view$CREATE OR REPLACE VIEW pg_catalog.pg_locks AS SELECT %s
+              FROM pg_lock_status() AS locks, shadowtee_branch.get_lock_offset() AS lock_offset
+              WHERE locktype <> 'advisory' OR lock_offset IN (0, objsubid / 4 * 4)$view$,
+        (SELECT string_agg(CASE attname
+                    WHEN 'objsubid' THEN $column$CASE locktype WHEN 'advisory' THEN objsubid - lock_offset
+                                                 ELSE objsubid END::smallint AS objsubid$column$
+                    ELSE quote_ident(attname) END, ', ' ORDER BY attnum)
+         FROM pg_attribute WHERE attrelid = 'pg_locks'::regclass AND attnum > 0)
+    );
 END
 $$;
 

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::mem::take;
 
 use bytes::Buf;
-use shadowtee_capture::{ColumnValue, RowOperation};
+use shadowtee_capture::{ColumnValue, RowOperation, escape_invalid_utf8};
 
 use crate::error::{BranchError, Result};
 use crate::layout::record;
@@ -108,6 +108,6 @@ fn decode_value(input: &mut &[u8]) -> Result<ColumnValue> {
     if length == record::NULL_LENGTH {
         return Ok(None);
     }
-    let text = input.split_off(..length as usize).and_then(|bytes| str::from_utf8(bytes).ok());
+    let text = input.split_off(..length as usize).map(escape_invalid_utf8);
     Ok(Some(text.ok_or(BranchError::MalformedTransactions)?.into()))
 }

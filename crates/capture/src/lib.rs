@@ -27,7 +27,9 @@ pub use record::{
     Capture, CaptureKind, Dictionaries, DictionaryId, FormatError, PayloadDecoder, PayloadEncoder,
     RawCapture, RawOrigin, Record, RecordHeader, get_dictionary_id, get_payload_route,
 };
-pub use row::{ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema};
+pub use row::{
+    ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema, escape_invalid_utf8,
+};
 pub use slot::{SLOT_COUNT, ShardId, ShardMap, Slot, SlotRange};
 pub use slot_table::{Ownership, SlotTable, Split};
 pub use time::{MonotonicTime, Timestamp};

@@ -1,5 +1,6 @@
 //! Rows that a service wrote to its shadow database.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -7,6 +8,16 @@ use serde::{Deserialize, Serialize};
 /// A value in PostgreSQL's text form, or `None` for NULL. Times are in UTC and ISO style, and
 /// booleans are `true` and `false`.
 pub type ColumnValue = Option<String>;
+
+/// Returns `content` with an escape for each byte that is not UTF-8.
+///
+/// An `SQL_ASCII` database can hold any bytes. Replacing them would make different values equal.
+pub fn escape_invalid_utf8(content: &[u8]) -> Cow<'_, str> {
+    str::from_utf8(content).map(Cow::Borrowed).unwrap_or_else(|_| {
+        let chunks = content.utf8_chunks();
+        chunks.map(|chunk| format!("{}{}", chunk.valid(), chunk.invalid().escape_ascii())).collect()
+    })
+}
 
 /// One column of a table.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -27,6 +38,12 @@ pub struct ColumnSchema {
     /// from elsewhere in the service.
     #[serde(skip)]
     pub is_sequence_value: bool,
+    /// Whether the change is an update that adds to this column's integer, whatever that was before.
+    #[serde(skip)]
+    pub is_counter: bool,
+    /// For a foreign key, the unquoted name of the table that it references.
+    #[serde(skip)]
+    pub referenced_table: Option<String>,
     /// What an insert that omits the column stores, if that is known to be a constant.
     #[serde(skip)]
     pub default_value: Option<ColumnValue>,
@@ -83,5 +100,13 @@ impl RowChange {
     /// Creates a change of `table` as a whole.
     pub fn without_values(table: Arc<TableSchema>, operation: RowOperation) -> Self {
         Self { table, operation, old_values: Vec::new(), new_values: Vec::new() }
+    }
+
+    /// Whether it updates the primary key, or any column of a table without one.
+    pub fn changes_identity(&self) -> bool {
+        let has_key = self.table.columns.iter().any(|column| column.is_key);
+        let values = self.old_values.iter().zip(&self.new_values);
+        let mut columns = self.table.columns.iter().zip(values);
+        columns.any(|(column, (old, new))| old != new && (column.is_key || !has_key))
     }
 }

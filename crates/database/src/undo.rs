@@ -215,6 +215,11 @@ impl UndoableDatabase {
         Ok(())
     }
 
+    /// Whether any trigger fires for production's rows.
+    pub async fn has_triggers(&self) -> Result<bool, StatementError> {
+        self.get_sessions().writer.lock().await.has_triggers().await
+    }
+
     /// Whether only [`reverse_applied`](Self::reverse_applied) can undo `transaction`.
     pub async fn needs_stored_rows(
         &self,

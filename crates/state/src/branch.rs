@@ -2,8 +2,9 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 
-use shadowtee_capture::{RowChange, Timestamp};
+use shadowtee_capture::{RowChange, TableSchema, Timestamp};
 use shadowtee_database::PatchOperation;
 use shadowtee_sandbox::Sandbox;
 
@@ -130,6 +131,38 @@ impl Branch {
             }
         }
         Ok(commits)
+    }
+
+    /// Whether a migration has added a trigger or a cascade, which acts on production's changes too.
+    pub async fn has_triggers(&self) -> bool {
+        match &self.kind {
+            BranchKind::Shared(branch) => branch.has_triggers(),
+            BranchKind::Private(cell) => get_current(cell).has_triggers().await,
+        }
+    }
+
+    /// Writes `rows`, which are inserts, updates and deletes of production, as the server does for its later states.
+    /// Returns the changes, with those of the [triggers](Self::has_triggers), or none if the schema refuses one.
+    pub async fn apply_with_triggers(&self, rows: Vec<RowChange>) -> Result<Vec<RowChange>> {
+        let operations = convert_rows(rows);
+        match &self.kind {
+            BranchKind::Shared(branch) => {
+                self.server.check_result(branch.apply_with_triggers(&operations).await).await?
+            }
+            BranchKind::Private(cell) => get_current(cell).apply_with_triggers(&operations).await?,
+        }
+        Ok(self.take_commits().await?.transactions.concat())
+    }
+
+    /// Returns the deletes that have the effect of truncating `table`, or `None` if they exceed `max_bytes`. There are
+    /// none unless this is a private database with that table, since no other can truncate it.
+    pub async fn list_deletes(
+        &self,
+        table: &Arc<TableSchema>,
+        max_bytes: usize,
+    ) -> Result<Option<Vec<RowChange>>> {
+        let BranchKind::Private(cell) = &self.kind else { return Ok(Some(Vec::new())) };
+        get_current(cell).list_deletes(table, max_bytes).await
     }
 
     /// Whether [`take_commits`](Self::take_commits) has found that the execution may have read one of

@@ -80,6 +80,9 @@ pub struct BranchCommits {
     pub transactions: Vec<Vec<RowChange>>,
     /// Notifications and similar effects.
     pub events: Vec<DatabaseEvent>,
+    /// The large objects that were written or removed, as inserts and deletes of a table that a patch can have too. Its
+    /// first column is the OID. Only a private database has them.
+    pub large_objects: Vec<RowChange>,
     /// DDL statements. Only a private database executes them.
     pub schema_changes: Vec<String>,
     /// What the executor tried that only a private database can do. The execution's results are then invalid.
@@ -105,6 +108,7 @@ impl BranchCommits {
         Self {
             transactions: Vec::new(),
             events: Vec::new(),
+            large_objects: Vec::new(),
             schema_changes: Vec::new(),
             unsupported: None,
             view_error: None,

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use shadowtee_capture::{RowChange, RowOperation, TableSchema};
+use shadowtee_capture::{RowChange, RowOperation, TableSchema, escape_invalid_utf8};
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Statement};
 
@@ -127,14 +127,6 @@ pub fn mark_transaction_ids(rows: &mut [RowChange], transaction_id: u32) {
 
 pub(crate) fn is_large_object_marker(row: &RowChange) -> bool {
     row.operation == RowOperation::Omitted && row.table.name == "pg_largeobject"
-}
-
-/// An `SQL_ASCII` database can hold any bytes. Replacing them would make different values equal.
-pub(crate) fn escape_invalid_utf8(content: &[u8]) -> Cow<'_, str> {
-    str::from_utf8(content).map(Cow::Borrowed).unwrap_or_else(|_| {
-        let chunks = content.utf8_chunks();
-        chunks.map(|chunk| format!("{}{}", chunk.valid(), chunk.invalid().escape_ascii())).collect()
-    })
 }
 
 impl ChangeStream {

@@ -162,6 +162,11 @@ impl Table {
             result.describe_sql(format_args!("read the comment of {}", name.name))?.get(0);
         let result = read_defaults(client, name, schema).await;
         result.describe_sql(format_args!("read the defaults of {}", name.name))?;
+        let rows = client.query(include_str!("references.sql"), &[&name.schema, &name.name]).await;
+        for row in rows.describe_sql(format_args!("read the foreign keys of {}", name.name))? {
+            let column = schema.columns.iter_mut().find(|it| it.name == row.get::<_, &str>(0));
+            column.into_iter().for_each(|column| column.referenced_table = row.get(1));
+        }
         Ok(table)
     }
 

@@ -11,11 +11,11 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 
 use futures::TryStreamExt;
+use shadowtee_capture::escape_invalid_utf8;
 use tokio_postgres::Client;
 
 use self::catalog::Catalog;
 use self::sequences::{SequencePosition, read_positions, restore_positions};
-use crate::changes::escape_invalid_utf8;
 use crate::decoding::{Message, RowMessage, TableName, Value, parse_message};
 use crate::error::{Result, SqlContext};
 use crate::{LogicalDatabase, ShadowDatabase};

@@ -33,7 +33,10 @@ SELECT relkind = 'p' AS is_partitioned,
                                    ORDER BY enumsortorder LIMIT 1)
                 END))
        END AS placeholder,
-       attnotnull AND NOT atthasdef AND attidentity = '' AS is_required
+       attnotnull AND NOT atthasdef AND attidentity = '' AS is_required,
+       EXISTS (SELECT FROM pg_attrdef
+               WHERE (adrelid, adnum) = (class.oid, attnum) AND adbin::text NOT LIKE '{CONST %')
+           AND attgenerated = '' AS has_variable_default
 FROM pg_class class
 JOIN pg_namespace namespace ON namespace.oid = relnamespace
 LEFT JOIN pg_attribute ON attrelid = class.oid AND attnum > 0 AND NOT attisdropped

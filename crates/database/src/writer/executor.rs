@@ -189,20 +189,19 @@ impl Executor {
         join_all(steps).await.into_iter().filter_map(Result::transpose).collect()
     }
 
-    /// Sends one transaction without waiting, with a subtransaction for each of `parts`. Returns the
-    /// value of `query` after each, or the first error.
-    pub(super) async fn execute_subtransactions(
+    /// Sends one transaction without waiting, in which each of `parts` follows its script. `epilogue` must commit it.
+    /// Returns the first value that each script has selected, if there is any, or the first error.
+    pub(super) async fn execute_parts(
         &self,
-        parts: &[Vec<Execution<'_>>],
-        query: &str,
+        parts: &[(String, Vec<Execution<'_>>)],
+        epilogue: &str,
     ) -> Result<Vec<String>, StatementError> {
-        let [separator, epilogue] =
-            ["SAVEPOINT part", "COMMIT"].map(|next| format!("RELEASE part; {query}; {next}"));
-        let mut steps = vec![Step::Script(BEGIN_WITH_TRIGGERS), Step::Script("SAVEPOINT part")];
-        for (number, executions) in (1..).zip(parts) {
+        let mut steps = vec![Step::Script(BEGIN_WITH_TRIGGERS)];
+        for (script, executions) in parts {
+            steps.push(Step::Script(script));
             steps.extend(executions.iter().map(Step::Statement));
-            steps.push(Step::Script(if number < parts.len() { &separator } else { &epilogue }));
         }
+        steps.push(Step::Script(epilogue));
         let steps = steps.into_iter().map(async |step| match step {
             Step::Statement(execution) => {
                 self.execute_statement(execution, &|_| true).await.map(|_| None)

@@ -4,6 +4,7 @@
 
 mod executor;
 mod patch;
+mod patch_sql;
 mod plan;
 mod source;
 mod sql;
@@ -13,7 +14,7 @@ mod triggers;
 use std::borrow::Borrow;
 use std::sync::Arc;
 
-use shadowtee_capture::{RowChange, RowOperation};
+use shadowtee_capture::{RowChange, RowOperation, Timestamp};
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
@@ -24,7 +25,7 @@ pub use self::source::{SourceWriter, StoredRows};
 use self::sql::Output;
 use self::target::Target;
 pub(crate) use self::triggers::SUPPRESS_TRIGGERS;
-use self::triggers::{BEGIN_WITH_TRIGGERS, prepare_triggers};
+use self::triggers::{BEGIN_WITH_TRIGGERS, FiringTriggers, prepare_triggers};
 pub use self::triggers::{TriggerName, list_triggers};
 use crate::changes::LABEL_PREFIX;
 use crate::error::{Result, SqlContext};
@@ -88,8 +89,10 @@ impl StatementError {
 /// fails after 200 ms.
 pub struct RowWriter {
     executor: Executor,
-    /// Whether any trigger fires for production's rows. Unknown until the first call.
-    has_triggers: Option<bool>,
+    /// Unknown until the first call.
+    triggers: Option<FiringTriggers>,
+    /// The SQL function that sets the session's clock to its argument, in microseconds since 1970.
+    clock_function: Option<&'static str>,
     /// A cancelled call may have left its transaction open.
     is_interrupted: bool,
 }
@@ -112,14 +115,21 @@ impl RowWriter {
         executor.replaces_truncations = keeps_past_states;
         executor.schema_prefix = crate::format_schema_prefix(database.name);
         executor.change_log = change_log;
-        Ok(Self { executor, has_triggers: None, is_interrupted: false })
+        Ok(Self { executor, triggers: None, clock_function: None, is_interrupted: false })
     }
 
     /// Creates a writer for a copy of the follower, in which no trigger fires and nothing is altered.
     /// `client` must be a superuser's.
     pub async fn create_for_standby(client: Client) -> Result<Self> {
         let executor = Executor::create(client, Output::CheckedCount).await?;
-        Ok(Self { executor, has_triggers: Some(false), is_interrupted: false })
+        let triggers = Some(FiringTriggers::default());
+        Ok(Self { executor, triggers, clock_function: None, is_interrupted: false })
+    }
+
+    /// Makes defaults and triggers see the time of production's commit. The SQL function `name` sets the
+    /// session's clock to its argument, in microseconds since 1970, and returns NULL.
+    pub fn set_clock_function(&mut self, name: &'static str) {
+        self.clock_function = Some(name);
     }
 
     /// The writer's session.
@@ -148,15 +158,14 @@ impl RowWriter {
         let rows = (undone_rows.iter().rev().map(|row| (row, &[][..])))
             .chain(changes.map(|change| (&change.row, &change.unchanged_columns[..])));
         let writes = self.convert_rows(rows.collect(), undone_rows.len()).await?;
-        // A trigger can read any row, so it needs production's order.
-        if self.has_triggers == Some(false) {
-            let groups = plan_batches(&writes, &self.executor.targets, UpdateScope::ChangedColumns);
-            match self.execute_transaction(HIDDEN, &groups, &writes).await {
-                Err(error) if !error.is_lock_timeout() => {}
-                result => return result,
-            }
+        if self.needs_boundaries(&writes) {
+            return self.apply_in_parts(undone_rows, transactions, None).await.map(drop);
         }
-        self.execute_serially((BEGIN_WITH_TRIGGERS, "COMMIT"), &writes).await
+        let groups = plan_batches(&writes, &self.executor.targets, UpdateScope::ChangedColumns);
+        match self.execute_transaction(HIDDEN, &groups, &writes).await {
+            Err(error) if !error.is_lock_timeout() => self.execute_serially(HIDDEN, &writes).await,
+            result => result,
+        }
     }
 
     /// Like [`apply_logged`](Self::apply_logged), but the change stream reports the rows, with those of
@@ -182,27 +191,17 @@ impl RowWriter {
         transactions: &[Arc<LoggedTransaction>],
         query: &str,
     ) -> Result<Vec<String>, StatementError> {
-        let mut parts = Vec::with_capacity(transactions.len());
-        for transaction in transactions {
-            let rows = transaction.changes.iter().map(|it| (&it.row, &it.unchanged_columns[..]));
-            parts.push(self.convert_rows(rows.collect(), 0).await?);
-        }
-        if self.has_triggers == Some(false)
-            && let Ok(values) = self.execute_subtransactions(&parts, plan_batches, query).await
-        {
-            return Ok(values);
-        }
-        self.execute_subtransactions(&parts, plan_serially, query).await
+        self.apply_in_parts(&[], transactions, Some(query)).await
     }
 
     /// Whether any trigger fires for production's rows.
     pub async fn has_triggers(&mut self) -> Result<bool, StatementError> {
-        if let Some(has_triggers) = self.has_triggers {
-            return Ok(has_triggers);
+        if let Some(triggers) = &self.triggers {
+            return Ok(triggers.is_any);
         }
-        self.executor.client.batch_execute(RELAX_CONSTRAINTS).await?;
-        let triggers = self.executor.change_log.as_ref().map(|change_log| &change_log.triggers[..]);
-        Ok(*self.has_triggers.insert(prepare_triggers(&self.executor.client, triggers).await?))
+        let Executor { client, change_log, .. } = &self.executor;
+        client.batch_execute(RELAX_CONSTRAINTS).await?;
+        Ok(self.triggers.insert(prepare_triggers(client, change_log.as_deref()).await?).is_any)
     }
 
     /// Whether `transaction` deletes from a table that has more columns here than in production, so that
@@ -263,20 +262,72 @@ impl RowWriter {
         result.inspect_err(|_| self.executor.clear_caches())
     }
 
-    async fn execute_subtransactions(
+    /// Whether the result of `writes` can depend on where production's transactions end, or on their times.
+    fn needs_boundaries(&self, writes: &[Write<'_>]) -> bool {
+        let reads_clock = |write: &Write| {
+            write.operation == RowOperation::Insert
+                && self.executor.targets[write.target_index].has_variable_default
+        };
+        self.triggers.as_ref().is_some_and(|triggers| triggers.is_any)
+            || self.clock_function.is_some() && writes.iter().any(reads_clock)
+    }
+
+    /// Undoes `undone_rows`, and applies each of `transactions` by itself, all in one transaction. With `query`, each
+    /// has a subtransaction, and the result has the value of `query` after each.
+    async fn apply_in_parts(
         &mut self,
-        parts: &[Vec<Write<'_>>],
-        plan_groups: fn(&[Write<'_>], &[Target], UpdateScope) -> Vec<Group>,
-        query: &str,
+        undone_rows: &[RowChange],
+        transactions: &[impl Borrow<LoggedTransaction>],
+        query: Option<&str>,
     ) -> Result<Vec<String>, StatementError> {
-        let targets = &self.executor.targets;
-        let plans = parts.iter().map(|it| plan_groups(it, targets, UpdateScope::ChangedColumns));
-        let (plans, mut executions) = (Vec::from_iter(plans), Vec::with_capacity(parts.len()));
-        for (groups, writes) in plans.iter().zip(parts) {
-            executions.push(self.executor.prepare_groups(groups, writes).await?);
+        let mut parts = Vec::with_capacity(transactions.len() + 1);
+        if !undone_rows.is_empty() {
+            let rows = undone_rows.iter().rev().map(|row| (row, &[][..])).collect();
+            parts.push((None, self.convert_rows(rows, undone_rows.len()).await?));
         }
+        for LoggedTransaction { timestamp, changes, .. } in transactions.iter().map(Borrow::borrow)
+        {
+            let rows = changes.iter().map(|it| (&it.row, &it.unchanged_columns[..]));
+            let writes = self.convert_rows(rows.collect(), 0).await?;
+            parts.push((self.needs_boundaries(&writes).then_some(*timestamp), writes));
+        }
+        // A trigger can read any row, so it needs production's order.
+        if !self.has_triggers().await?
+            && let Ok(values) = self.execute_parts(&parts, plan_batches, query).await
+        {
+            return Ok(values);
+        }
+        let result = self.execute_parts(&parts, plan_serially, query).await;
+        // The service may have altered the table.
+        result.inspect_err(|_| self.executor.clear_caches())
+    }
+
+    /// Each of `parts` has the time that it sees, if that can matter.
+    async fn execute_parts(
+        &mut self,
+        parts: &[(Option<Timestamp>, Vec<Write<'_>>)],
+        plan_groups: fn(&[Write<'_>], &[Target], UpdateScope) -> Vec<Group>,
+        query: Option<&str>,
+    ) -> Result<Vec<String>, StatementError> {
+        let commit_script = self.triggers.as_ref().map_or("", |it| &it.commit_script);
+        let (begin, end) = match query {
+            Some(query) => ("SAVEPOINT part;", format!("{commit_script} RELEASE part; {query};")),
+            None => ("", commit_script.into()),
+        };
+        let targets = &self.executor.targets;
+        let plans = parts.iter().map(|it| plan_groups(&it.1, targets, UpdateScope::ChangedColumns));
+        let (plans, mut steps) = (Vec::from_iter(plans), Vec::with_capacity(parts.len()));
+        for (groups, (time, writes)) in plans.iter().zip(parts) {
+            let mut script = format!("{}{begin}", if steps.is_empty() { "" } else { &end });
+            if let Some((name, time)) = self.clock_function.zip(*time) {
+                script +=
+                    &format!("SELECT {name}({})", time.duration_since(Timestamp(0)).as_micros());
+            }
+            steps.push((script, self.executor.prepare_groups(groups, writes).await?));
+        }
+        let epilogue = format!("{}COMMIT", if steps.is_empty() { "" } else { &end });
         self.is_interrupted = true;
-        let result = self.executor.execute_subtransactions(&executions, query).await;
+        let result = self.executor.execute_parts(&steps, &epilogue).await;
         self.is_interrupted = false;
         result
     }

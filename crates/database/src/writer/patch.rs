@@ -1,15 +1,19 @@
 //! Writes a session's differences from production, whether or not their rows exist.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use futures::TryStreamExt;
 use futures::future::join_all;
 use shadowtee_capture::{ColumnValue, TableSchema};
-use tokio_postgres::{Client, Statement};
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, Row, Statement};
 
 use super::executor::configure_session;
-use super::target::{Target, TargetColumn};
-use super::{SUPPRESS_TRIGGERS, StatementError};
+use super::patch_sql::{Builder, Query};
+use super::target::Target;
+use super::{BEGIN_WITH_TRIGGERS, SUPPRESS_TRIGGERS, StatementError};
 use crate::error::{Result, SqlContext};
 
 /// The caches are emptied at this size.
@@ -65,7 +69,13 @@ impl PatchOperation {
     }
 }
 
-/// The prepared statements of one superuser's session, in which no trigger fires.
+/// Whether `error` says that two rows conflict, which another order of the same writes may avoid.
+fn is_conflict(error: &StatementError) -> bool {
+    matches!(error, StatementError::Sql(error)
+        if matches!(error.code(), Some(&SqlState::UNIQUE_VIOLATION | &SqlState::EXCLUSION_VIOLATION)))
+}
+
+/// The prepared statements of one superuser's session, in which no trigger fires for a patch.
 pub struct PatchWriter {
     schema_prefix: String,
     targets: HashMap<Arc<TableSchema>, Target>,
@@ -81,8 +91,9 @@ impl PatchWriter {
         Ok(Self { schema_prefix: schema_prefix.into(), targets, statements })
     }
 
-    /// Applies `operations` in order as one transaction, which takes one round trip once its statements
-    /// are prepared. `client` is the one that the writer was created with.
+    /// Applies `operations` in order as one transaction, which usually takes one round trip once its statements
+    /// are prepared. Only the resulting rows must satisfy unique constraints. `client` is the one that the writer
+    /// was created with.
     pub async fn apply_patch(
         &mut self,
         client: &Client,
@@ -92,197 +103,134 @@ impl PatchWriter {
         if self.statements.len() > MAX_STATEMENT_COUNT {
             (self.targets, self.statements) = Default::default();
         }
-        let mut executions = Vec::with_capacity(operations.len() + 2);
+        let (mut queries, mut sets_identity) = (Vec::with_capacity(operations.len() + 2), false);
         for operation in operations {
-            let table = operation.table();
-            if !self.targets.contains_key(table) {
-                let schema = table.schema.strip_prefix(&self.schema_prefix).unwrap_or_default();
-                let local_table = TableSchema { schema: schema.into(), ..(**table).clone() };
-                let target = Target::read(client, &Arc::new(local_table), true, &[]).await?;
-                self.targets.insert(table.clone(), target);
+            let mut builder = Builder::new(self.resolve_target(client, operation.table()).await?);
+            sets_identity |= builder.sets_identity(operation);
+            queries.extend(builder.build_operation(operation, precedence)?);
+        }
+        if !sets_identity {
+            if queries.len() > 1 {
+                queries.insert(0, Query::from("BEGIN"));
+                // After an error, the server takes COMMIT as ROLLBACK.
+                queries.push(Query::from("COMMIT"));
             }
-            let mut builder =
-                Builder { target: &self.targets[table], precedence, parameters: Vec::new() };
-            if let Some(text) = builder.format_operation(operation)? {
-                let parameters = builder.parameters;
-                executions.push((self.prepare_statement(client, &text).await?, parameters));
+            match self.execute_queries(client, &queries).await {
+                Err(error) if is_conflict(&error) => {}
+                result => return result.map(drop),
             }
         }
-        if executions.len() > 1 {
-            executions.insert(0, (self.prepare_statement(client, "BEGIN").await?, Vec::new()));
-            // After an error, the server takes COMMIT as ROLLBACK.
-            executions.push((self.prepare_statement(client, "COMMIT").await?, Vec::new()));
-        }
-        // Each request is sent when its future is first polled, which happens in this order.
-        let calls =
-            executions.iter().map(|(statement, values)| client.execute_raw(statement, values));
-        Ok(join_all(calls).await.into_iter().try_for_each(|result| result.map(drop))?)
+        client.batch_execute("BEGIN").await?;
+        let result = self.reinsert_rows(client, operations.to_vec(), precedence).await;
+        client.batch_execute(if result.is_ok() { "COMMIT" } else { "ROLLBACK" }).await?;
+        result
     }
 
-    async fn prepare_statement(
+    /// Applies `operations`, which are production's changes, as one transaction in which a migration's triggers fire.
+    /// That starts with `statement`, if there is one.
+    pub async fn apply_with_triggers(
         &mut self,
         client: &Client,
-        text: &str,
-    ) -> Result<Statement, StatementError> {
-        if !self.statements.contains_key(text) {
-            self.statements.insert(text.into(), client.prepare(text).await?);
+        operations: &[&PatchOperation],
+        statement: Option<&str>,
+    ) -> Result<(), StatementError> {
+        let prologue = BEGIN_WITH_TRIGGERS.split(';').chain(statement);
+        let mut queries = Vec::from_iter(prologue.map(Query::from));
+        for operation in operations {
+            // With the other precedence, an insert would also fire the triggers of an update statement.
+            let is_insert = matches!(operation, PatchOperation::Upsert { .. });
+            let precedence = if is_insert { Precedence::StoredRow } else { Precedence::Patch };
+            let mut builder = Builder::new(self.resolve_target(client, operation.table()).await?);
+            queries.extend(builder.build_operation(operation, precedence)?);
         }
-        Ok(self.statements[text].clone())
+        queries.push(Query::from("COMMIT"));
+        self.execute_queries(client, &queries).await.map(drop)
     }
-}
 
-fn is_assignable(column: &TargetColumn) -> bool {
-    !column.is_computed && !column.is_always_identity
-}
-
-/// Builds one statement, in which the table is called `target`.
-struct Builder<'t, 'v> {
-    target: &'t Target,
-    precedence: Precedence,
-    parameters: Vec<Option<&'v str>>,
-}
-
-impl<'v> Builder<'_, 'v> {
-    /// Returns `None` if there is nothing to write.
-    fn format_operation(
+    /// Deletes every row that `operations` change, and then inserts their new versions. Unlike updates, that can
+    /// set a `GENERATED ALWAYS` identity, and exchange the unique values of two rows.
+    async fn reinsert_rows(
         &mut self,
-        operation: &'v PatchOperation,
-    ) -> Result<Option<String>, StatementError> {
-        let (PatchOperation::Upsert { values, .. }
-        | PatchOperation::Delete { old_values: values, .. }
-        | PatchOperation::Update { old_values: values, .. }) = operation;
-        if values.len() != self.target.columns.len() {
-            let name = &self.target.quoted_name;
-            return Err(StatementError::Incompatible(format!("a row of {name} lacks values")));
-        }
-        match operation {
-            PatchOperation::Upsert { .. } => self.format_upsert(values).map(Some),
-            PatchOperation::Delete { .. } => {
-                let (rows, mut lookup) = (self.target.format_rows(), self.format_lookup(values)?);
-                if self.precedence == Precedence::StoredRow {
-                    lookup += &format!(" AND {}", self.format_equalities(values, false)?);
-                }
-                Ok(Some(format!("DELETE FROM {rows} AS target WHERE {lookup}")))
-            }
-            PatchOperation::Update { assignments, .. } => {
-                let (target, mut clauses) = (self.target, Vec::new());
-                for (index, assignment) in assignments {
-                    let column = target.get_column(*index)?;
-                    if is_assignable(column) {
-                        clauses.push(self.format_assignment(column, assignment));
+        client: &Client,
+        mut operations: Vec<&PatchOperation>,
+        precedence: Precedence,
+    ) -> Result<(), StatementError> {
+        while !operations.is_empty() {
+            let removals = operations.iter().map(|operation| {
+                Builder::new(&self.targets[operation.table()]).build_removal(operation, precedence)
+            });
+            let removals: Vec<_> = removals.collect::<Result<_, _>>()?;
+            let removed_rows = self.execute_queries(client, &removals).await?;
+            let (mut insertions, mut unapplied) = (Vec::new(), Vec::new());
+            for (operation, rows) in operations.into_iter().zip(&removed_rows) {
+                let mut builder = Builder::new(&self.targets[operation.table()]);
+                match (operation, rows.first()) {
+                    (PatchOperation::Delete { .. }, Some(_)) => {}
+                    (_, Some(row)) => {
+                        insertions.push(builder.build_reinsertion(operation, row.get(0))?)
                     }
+                    (PatchOperation::Upsert { .. }, None) => {
+                        insertions.extend(builder.build_operation(operation, precedence)?)
+                    }
+                    // Its row may be one that an earlier operation has yet to insert.
+                    _ => unapplied.push(operation),
                 }
-                self.format_update(values, &clauses)
             }
+            self.execute_queries(client, &insertions).await?;
+            operations = if insertions.is_empty() { Vec::new() } else { unapplied };
         }
+        Ok(())
     }
 
-    fn add_parameter(&mut self, value: Option<&'v str>) -> String {
-        self.parameters.push(value);
-        format!("${}::text", self.parameters.len())
-    }
-
-    fn list_stored_columns(&self) -> Vec<usize> {
-        let is_computed = |index| self.target.has_column_that(index, |column| column.is_computed);
-        (0..self.target.columns.len()).filter(|&index| !is_computed(index)).collect()
-    }
-
-    /// Compares the key's columns if `is_key`, and otherwise all stored ones.
-    fn format_equalities(
+    /// Returns the rows of `table`, or `None` if they exceed `max_bytes`.
+    pub async fn read_rows(
         &mut self,
-        values: &'v [ColumnValue],
-        is_key: bool,
-    ) -> Result<String, StatementError> {
-        let (target, mut condition) = (self.target, String::from("true"));
-        for index in if is_key { target.key.clone() } else { self.list_stored_columns() } {
-            let (column, value) =
-                (target.get_column(index)?, self.add_parameter(values[index].as_deref()));
-            condition += &format!(" AND {}", column.format_equality("target", &value, is_key));
+        client: &Client,
+        table: &Arc<TableSchema>,
+        max_bytes: usize,
+    ) -> Result<Option<Vec<Vec<ColumnValue>>>, StatementError> {
+        let query = Builder::new(self.resolve_target(client, table).await?).build_scan()?;
+        let mut stream = pin!(client.query_raw(&query.text, &query.parameters).await?);
+        let (mut rows, mut byte_count) = (Vec::new(), 0);
+        while let Some(row) = stream.try_next().await? {
+            byte_count += row.raw_size_bytes() + table.columns.len() * size_of::<ColumnValue>();
+            if byte_count > max_bytes {
+                return Ok(None);
+            }
+            rows.push(row.get(0));
         }
-        Ok(condition)
+        Ok(Some(rows))
     }
 
-    /// Returns a condition that selects at most one row.
-    fn format_lookup(&mut self, values: &'v [ColumnValue]) -> Result<String, StatementError> {
-        let target = self.target;
-        let condition = self.format_equalities(values, target.is_key_unique)?;
-        Ok(match target.is_key_unique {
-            true => condition,
-            false => format!(
-                "(tableoid, ctid) = (SELECT tableoid, ctid FROM {} AS target WHERE {condition} LIMIT 1)",
-                target.format_rows()
-            ),
-        })
-    }
-
-    fn format_assignment(&mut self, column: &TargetColumn, assignment: &'v Assignment) -> String {
-        let TargetColumn { quoted_name: name, base_type, .. } = column;
-        match assignment {
-            Assignment::Value(value) => {
-                format!("{name} = {}::{base_type}", self.add_parameter(value.as_deref()))
-            }
-            Assignment::Increment(value) => {
-                format!("{name} = {name} + {}::{base_type}", self.add_parameter(Some(value)))
-            }
-            Assignment::Replace { expected, value } => {
-                let [expected, value] =
-                    [expected, value].map(|it| self.add_parameter(it.as_deref()));
-                let condition = column.format_equality("target", &expected, false);
-                format!("{name} = CASE WHEN {condition} THEN {value}::{base_type} ELSE {name} END")
-            }
-        }
-    }
-
-    fn format_update(
+    async fn resolve_target(
         &mut self,
-        old_values: &'v [ColumnValue],
-        clauses: &[String],
-    ) -> Result<Option<String>, StatementError> {
-        if clauses.is_empty() {
-            return Ok(None);
+        client: &Client,
+        table: &Arc<TableSchema>,
+    ) -> Result<&Target, StatementError> {
+        if !self.targets.contains_key(table) {
+            let schema = table.schema.strip_prefix(&self.schema_prefix).unwrap_or_default();
+            let local_table = TableSchema { schema: schema.into(), ..(**table).clone() };
+            let target = Target::read(client, &Arc::new(local_table), true, &[]).await?;
+            self.targets.insert(table.clone(), target);
         }
-        let (rows, lookup) = (self.target.format_rows(), self.format_lookup(old_values)?);
-        Ok(Some(format!("UPDATE {rows} AS target SET {} WHERE {lookup}", clauses.join(", "))))
+        Ok(&self.targets[table])
     }
 
-    fn format_upsert(&mut self, values: &'v [ColumnValue]) -> Result<String, StatementError> {
-        let (target, mut names, mut expressions) = (self.target, Vec::new(), Vec::new());
-        let mut clauses = Vec::new();
-        for index in self.list_stored_columns() {
-            let (column, value) =
-                (target.get_column(index)?, self.add_parameter(values[index].as_deref()));
-            names.push(column.quoted_name.as_str());
-            let expression = format!("{value}::{}", column.base_type);
-            if is_assignable(column) && !target.key.contains(&index) {
-                clauses.push(format!("{} = {expression}", column.quoted_name));
+    /// Sends `queries` without waiting, and returns the rows of each or the first error.
+    async fn execute_queries(
+        &mut self,
+        client: &Client,
+        queries: &[Query<'_>],
+    ) -> Result<Vec<Vec<Row>>, StatementError> {
+        for Query { text, .. } in queries {
+            if !self.statements.contains_key(text) {
+                self.statements.insert(text.clone(), client.prepare(text).await?);
             }
-            expressions.push(expression);
         }
-        let insert = format!(
-            "INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE SELECT {}",
-            target.quoted_name,
-            names.join(", "),
-            expressions.join(", ")
-        );
-        if self.precedence == Precedence::StoredRow {
-            let (rows, lookup) = (target.format_rows(), self.format_lookup(values)?);
-            let action = if target.has_deferrable_index { "" } else { "ON CONFLICT DO NOTHING" };
-            return Ok(format!(
-                "{insert} WHERE NOT EXISTS (SELECT FROM {rows} AS target WHERE {lookup}) {action}"
-            ));
-        }
-        if !target.is_key_unique {
-            return Ok(insert);
-        }
-        let existing = match self.format_update(values, &clauses)? {
-            Some(update) => format!("{update} RETURNING 1"),
-            None => {
-                let (rows, lookup) = (target.format_rows(), self.format_lookup(values)?);
-                format!("SELECT FROM {rows} AS target WHERE {lookup}")
-            }
-        };
-        Ok(format!(
-            "WITH existing AS ({existing}) {insert} WHERE NOT EXISTS (SELECT FROM existing)"
-        ))
+        // Each request is sent when its future is first polled, which happens in this order.
+        let calls = queries.iter().map(async |Query { text, parameters }| {
+            client.query_raw(&self.statements[text], parameters).await?.try_collect().await
+        });
+        Ok(join_all(calls).await.into_iter().collect::<Result<_, _>>()?)
     }
 }

@@ -17,8 +17,12 @@ pub(super) struct Target {
     pub(super) has_deferrable_index: bool,
     /// One for each supplied column. `None` if the table lacks it.
     pub(super) columns: Vec<Option<TargetColumn>>,
+    /// The quoted names of all columns that are not computed.
+    pub(super) stored_names: Vec<String>,
     /// Whether the table has a stored column that is not supplied.
     pub(super) has_added_column: bool,
+    /// Whether such a column has a default that is no constant, and may read the clock.
+    pub(super) has_variable_default: bool,
     /// The quoted name and an SQL expression for each column that is not supplied, and that an insert must set.
     pub(super) placeholders: Vec<(String, String)>,
     /// The indexes of the columns by which a row is looked up.
@@ -75,11 +79,19 @@ impl Target {
             columns: (columns.iter())
                 .map(|column| find_row(&column.name).map(TargetColumn::from_row))
                 .collect(),
+            stored_names: Vec::from_iter(column_rows.iter().filter_map(|row| {
+                let name = row.get::<_, Option<&str>>("name")?;
+                (!row.get::<_, bool>("is_computed")).then(|| quote_identifier(name))
+            })),
             has_added_column: column_rows.iter().any(|row| {
                 let name = row.get::<_, Option<&str>>("name");
                 name.is_some_and(|name| {
                     find_index(&name).is_none() && !row.get::<_, bool>("is_computed")
                 })
+            }),
+            has_variable_default: column_rows.iter().any(|row| {
+                row.get::<_, Option<bool>>("has_variable_default") == Some(true)
+                    && find_index(&row.get("name")).is_none()
             }),
             placeholders: Vec::from_iter(column_rows.iter().filter_map(|row| {
                 let name =

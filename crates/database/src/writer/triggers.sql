@@ -3,6 +3,7 @@ SELECT nspname::text AS schema,
        relname::text AS table_name,
        tgname::text AS name,
        tgenabled <> 'O' AS fires_on_replica,
+       tginitdeferred AS is_deferred,
        pg_get_triggerdef(pg_trigger.oid) AS definition
 FROM pg_trigger
 JOIN pg_class ON pg_class.oid = tgrelid

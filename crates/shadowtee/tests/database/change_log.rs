@@ -92,10 +92,10 @@ fn omit_unchanged(mut rows: Vec<RowChange>, transactions: &[LoggedTransaction]) 
     for (row, change) in rows.iter_mut().zip(transactions.iter().flat_map(|it| &it.changes)) {
         let table = std::sync::Arc::make_mut(&mut row.table);
         table.partition_name = None;
-        table
-            .columns
-            .iter_mut()
-            .for_each(|column| (column.default_value, column.is_sequence_value) = (None, false));
+        table.columns.iter_mut().for_each(|column| {
+            (column.default_value, column.referenced_table, column.is_sequence_value) =
+                Default::default()
+        });
         for index in change.unchanged_columns.iter().map(|&index| usize::from(index)) {
             (row.old_values[index], row.new_values[index]) = (None, None);
         }

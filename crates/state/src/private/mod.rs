@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::path::Path;
 use std::sync::Arc;
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join_all};
 use shadowtee_capture::{RowChange, TableSchema};
 use shadowtee_database::{
     DatabaseCommits, PatchOperation, ServerMonitor, ShadowDatabase, SqlContext, UndoableDatabase,
@@ -16,7 +16,8 @@ use shadowtee_sandbox::Sandbox;
 use tokio::sync::Mutex;
 use tokio_postgres::Client;
 
-use self::large_objects::LargeObjects;
+pub(crate) use self::large_objects::is_large_object_table;
+use self::large_objects::{LargeObjects, load_object};
 use self::position::Position;
 use crate::error::Result;
 use crate::follower::Follower;
@@ -188,6 +189,34 @@ impl PrivateBranch {
         Ok(old_ids.iter().any(|&id| rows.iter().all(|row| row.get::<_, i32>(0) != id)))
     }
 
+    pub async fn has_triggers(&self) -> bool {
+        let sessions = self.sessions.lock().await;
+        let results = join_all(sessions.databases.iter().map(|it| it.rows.has_triggers())).await;
+        results.into_iter().any(|result| result.unwrap_or(true))
+    }
+
+    pub async fn apply_with_triggers(&self, operations: &[PatchOperation]) -> Result<()> {
+        for Database { rows, client, patch_loader, .. } in &mut self.sessions.lock().await.databases
+        {
+            if rows.has_triggers().await.unwrap_or(true) {
+                patch_loader.apply_with_triggers(client, operations, None).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn list_deletes(
+        &self,
+        table: &Arc<TableSchema>,
+        max_bytes: usize,
+    ) -> Result<Option<Vec<RowChange>>> {
+        let mut deletes = Vec::new();
+        for Database { client, patch_loader, .. } in &mut self.sessions.lock().await.databases {
+            deletes.push(patch_loader.list_deletes(client, table, max_bytes).await?);
+        }
+        Ok(deletes.into_iter().collect::<Option<Vec<_>>>().map(|deletes| deletes.concat()))
+    }
+
     pub async fn sample_false_values(&self) -> Result<Vec<RowChange>> {
         let mut rows = Vec::new();
         for Database { prefix, client, .. } in &self.sessions.lock().await.databases {
@@ -257,10 +286,15 @@ impl Sessions {
         for Database { client, patch_loader, sequences, .. } in &mut self.databases {
             set_sequences(client, sequences, |range| range.get_value(spec.sequence_offset)).await?;
             patch_loader.load_patches(client, startup_patch, spec, &[]).await?;
+            let objects = spec.patch.iter().filter(|it| is_large_object_table(it.table()));
+            for object in objects.filter(|it| patch_loader.find_schema(it.table()).is_some()) {
+                load_object(client, object).await?;
+            }
         }
         if !spec.patch.is_empty() || spec.true_column.is_some() || !startup_patch.is_empty() {
             self.read_commits().await?;
         }
+        self.databases.iter_mut().for_each(|it| it.large_objects.changed_ids.clear());
         Ok(())
     }
 
@@ -301,8 +335,13 @@ impl Sessions {
             drawn_sequence_count = drawn_sequence_count.max(count.await?);
         }
         let DatabaseCommits { transactions, events, schema_changes } = self.read_commits().await?;
+        let mut objects = Vec::new();
+        for Database { client, prefix, large_objects, .. } in &mut self.databases {
+            objects.extend(large_objects.take_rows(client, &prefix.0).await?);
+        }
         Ok(BranchCommits {
             transactions,
+            large_objects: objects,
             events,
             schema_changes,
             drawn_sequence_count,

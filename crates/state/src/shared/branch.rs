@@ -123,6 +123,17 @@ impl SharedBranch {
         Ok(commits)
     }
 
+    pub fn has_triggers(&self) -> bool {
+        self.slot.server.catalogs.iter().any(|catalog| catalog.has_triggers)
+    }
+
+    pub async fn apply_with_triggers(&self, operations: &[PatchOperation]) -> Result<()> {
+        for database in self.lock_databases().await?.iter_mut() {
+            database.apply_with_triggers(operations).await?;
+        }
+        Ok(())
+    }
+
     pub fn list_stale_tables(&self) -> Vec<StaleTable> {
         let timeline = self.slot.server.timeline.borrow();
         timeline.stale_tables.iter().filter(|it| it.index < self.state.get()).cloned().collect()

@@ -36,6 +36,8 @@ pub(super) struct Catalog {
     pub prefix: SchemaPrefix,
     pub admin_config: Config,
     pub sequences: ReservedRanges,
+    /// Whether any trigger fires for production's rows.
+    pub has_triggers: bool,
     /// Outside every branch, so it must not write.
     pub client: Client,
     /// By schema and by name.
@@ -52,7 +54,7 @@ struct TableEntry {
 }
 
 impl Catalog {
-    pub async fn read(database: LogicalDatabase<'_>) -> Result<Self> {
+    pub async fn read(database: LogicalDatabase<'_>, has_triggers: bool) -> Result<Self> {
         let client = database.connect_as_admin().await?;
         let (mut table_ids, mut tables) =
             (HashMap::<_, HashMap<_, _>>::default(), HashMap::default());
@@ -64,6 +66,7 @@ impl Catalog {
             prefix: SchemaPrefix::new(database),
             admin_config: database.create_admin_config(),
             sequences: read_reserved_ranges(&client).await?,
+            has_triggers,
             client,
             table_ids,
             tables,
@@ -78,7 +81,7 @@ impl Catalog {
 
     /// Returns the OID of `table`, if that is this database's.
     pub fn find_table_id(&self, table: &TableSchema) -> Option<u32> {
-        self.table_ids.get(self.prefix.strip_from(table)?)?.get(&table.name).copied()
+        self.table_ids.get(table.schema.strip_prefix(&self.prefix.0)?)?.get(&table.name).copied()
     }
 
     pub async fn get_layout(&self, id: u32) -> Result<&Arc<TableLayout>> {

@@ -74,6 +74,12 @@ impl DatabaseBranch {
         self.patch_loader.load_patches(client, startup_patch, spec, &omitted_indexes).await
     }
 
+    pub async fn apply_with_triggers(&mut self, operations: &[PatchOperation]) -> Result<()> {
+        let (client, statement) =
+            (self.branch.get_client(), "SELECT shadowtee_branch.report_transaction()");
+        self.patch_loader.apply_with_triggers(client, operations, Some(statement)).await
+    }
+
     /// Adds this database's part to `rows`. Returns whether the service may have read a row since the last call whose
     /// operation the reset has omitted.
     pub async fn check_omitted_rows(&mut self, rows: &mut FetchedRows) -> Result<bool> {

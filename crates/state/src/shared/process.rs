@@ -140,9 +140,9 @@ async fn prepare_database(database: LogicalDatabase<'_>) -> Result<(Catalog, Row
     database.remove_change_reporting().await?;
     let mut writer = database.open_applier().await?;
     // This alters triggers and constraints, which must precede the first state.
-    writer.has_triggers().await?;
-    let catalog = Catalog::read(database).await?;
+    let catalog = Catalog::read(database, writer.has_triggers().await?).await?;
     set_sequences(writer.client(), &catalog.sequences, |range| range.get_applier_value(0)).await?;
     install(writer.client()).await.map_err(to_unsupported)?;
+    writer.set_clock_function("shadowtee_branch.set_time");
     Ok((catalog, writer))
 }

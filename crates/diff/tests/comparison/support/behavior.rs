@@ -154,6 +154,8 @@ impl Behavior {
                     .parse()
                     .is_ok_and(|id: u64| id >= 1_000_000_000 || (16_000..32_768).contains(&id)),
             is_foreign_key: name.ends_with("_id"),
+            referenced_table: name.strip_suffix("_id").map(|name| format!("{name}s")),
+            ..ColumnSchema::default()
         };
         let columns = columns.iter().map(to_column).collect();
         let to_values =

@@ -8,6 +8,8 @@ use super::*;
 test_each_source!(
     each_state_has_productions_rows_and_no_earlier_write,
     a_patch_is_read_but_not_reported,
+    a_patch_swaps_unique_values_and_sets_an_identity_in_a_schema_with_a_colon,
+    an_added_foreign_key_acts_on_productions_changes_but_not_on_a_patch,
     sequences_continue_from_the_offset,
     the_writes_of_a_start_stay_except_where_production_has_written,
     a_migrated_schema_follows_until_it_refuses_a_change,
@@ -96,6 +98,63 @@ async fn a_patch_is_read_but_not_reported(source: Source) {
     assert!(matches!(result, Err(StateError::PatchRefused(_))), "{result:?}");
     executor.reset_to(0).await;
     assert_eq!(executor.query(dump).await, "1|10|soup\n2|20|bread\n/\n/");
+}
+
+async fn a_patch_swaps_unique_values_and_sets_an_identity_in_a_schema_with_a_colon(source: Source) {
+    let mut fixture = StateFixture::create(SHOP_SCHEMA).await;
+    let migration = r#"CREATE SCHEMA "shop:v2";
+        CREATE TABLE "shop:v2".slots (id int PRIMARY KEY, rank int UNIQUE, target text DEFAULT 'a "b"',
+            number int GENERATED ALWAYS AS IDENTITY, doubled int GENERATED ALWAYS AS (rank * 2) STORED);
+        INSERT INTO "shop:v2".slots VALUES (1, 1), (2, 2)"#;
+    fixture.migrate_image(migration).await;
+    let executor = fixture.start_executor(&fixture.start_server(source).await).await;
+    let mut table = create_table("slots", &["id", "rank", "number"]);
+    Arc::make_mut(&mut table).schema = "shop:v2".into();
+    let update = |id, index, value: &str| PatchOperation::Update {
+        table: table.clone(),
+        old_values: to_values(&[id, "0", "0"]),
+        assignments: vec![(index, Assignment::Value(Some(value.into())))],
+    };
+    let upsert = |texts| PatchOperation::Upsert { table: table.clone(), values: to_values(texts) };
+    let swap = vec![update("1", 1, "2"), update("2", 1, "1")];
+    let further = [upsert(&["3", "3", "7"]), update("3", 2, "8"), update("1", 2, "9")];
+    let dump = r#"SELECT id, rank, number, doubled FROM "shop:v2".slots WHERE target = 'a "b"' ORDER BY 1"#;
+    for (patch, expected) in [
+        (swap.clone(), "1|2|1|4\n2|1|2|2"),
+        ([&swap[..], &further].concat(), "1|2|9|4\n2|1|2|2\n3|3|8|6"),
+        (vec![upsert(&["2", "5", "6"])], "1|1|1|2\n2|5|6|10"),
+    ] {
+        executor.branch.reset(&BranchSpec { patch, ..BranchSpec::default() }).await.unwrap();
+        assert_eq!(executor.query(dump).await, expected);
+    }
+    let spec = BranchSpec { patch: swap[..1].into(), ..BranchSpec::default() };
+    let result = executor.branch.reset(&spec).await;
+    assert!(matches!(result, Err(StateError::PatchRefused(_))), "{result:?}");
+}
+
+async fn an_added_foreign_key_acts_on_productions_changes_but_not_on_a_patch(source: Source) {
+    let mut fixture = StateFixture::create(SHOP_SCHEMA).await;
+    let migration = "CREATE TABLE tags (id int PRIMARY KEY,
+            owner_id int REFERENCES items ON DELETE CASCADE ON UPDATE CASCADE,
+            other_id int REFERENCES items ON DELETE SET NULL ON UPDATE SET NULL);
+        INSERT INTO tags VALUES (1, 1, 2), (2, 2, 1)";
+    fixture.migrate_image(migration).await;
+    let server = fixture.start_server(source).await;
+    let scripts = [
+        "UPDATE items SET stock = 3",
+        "UPDATE items SET id = 5 WHERE id = 1",
+        "DELETE FROM items WHERE id = 2",
+    ];
+    fixture.commit_scripts(&server, &scripts).await;
+    let (executor, dump) = (fixture.start_executor(&server).await, "SELECT * FROM tags ORDER BY 1");
+    for (state, expected) in [(2, "1|5|2\n2|2|NULL"), (3, "1|5|NULL"), (1, "1|1|2\n2|2|1")] {
+        executor.reset_to(state).await;
+        assert_eq!(executor.query(dump).await, expected, "state {state}");
+    }
+    let (table, old_values) = (create_table("items", &["id"]), to_values(&["2"]));
+    let patch = vec![PatchOperation::Delete { table, old_values }];
+    executor.branch.reset(&BranchSpec { patch, ..BranchSpec::default() }).await.unwrap();
+    assert_eq!(executor.query(dump).await, "1|1|2\n2|2|1");
 }
 
 async fn sequences_continue_from_the_offset(source: Source) {
