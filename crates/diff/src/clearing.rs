@@ -1,6 +1,6 @@
 //! Decides which differences between the sides are no evidence against the candidate. Nothing else clears one.
 
-use shadowtee_verdict::{Channel, DifferenceKind};
+use shadowtee_verdict::{Channel, DifferenceKind, Side};
 
 use crate::decision::Conditions;
 use crate::deviation::{ChangedTerm, Deviation};
@@ -29,7 +29,15 @@ pub(crate) enum Clearance {
 
 /// Where the control's consecutive executions of one request have differed.
 #[derive(Debug, Default)]
-pub(crate) struct ControlChanges(Vec<(Deviation, Inputs)>);
+pub(crate) struct ControlChanges(Vec<ControlChange>);
+
+#[derive(Debug)]
+struct ControlChange {
+    deviation: Deviation,
+    inputs: Inputs,
+    /// That of the later execution.
+    round_index: usize,
+}
 
 /// Whether the two values of `term` may differ only because those of `change` do.
 fn is_within_change(term: &ChangedTerm, change: &ChangedTerm) -> bool {
@@ -43,20 +51,31 @@ fn is_within_change(term: &ChangedTerm, change: &ChangedTerm) -> bool {
 }
 
 impl ControlChanges {
-    pub(crate) fn add_deviations(&mut self, deviations: &[Deviation], inputs: Inputs) {
-        self.0.extend(deviations.iter().map(|deviation| (deviation.clone(), inputs)));
+    pub(crate) fn add_deviations(
+        &mut self,
+        deviations: &[Deviation],
+        inputs: Inputs,
+        round_index: usize,
+    ) {
+        let deviations = deviations.iter().cloned();
+        self.0.extend(deviations.map(|deviation| ControlChange { deviation, inputs, round_index }));
     }
 
     fn list_changes<'a>(
         &'a self,
         at: &'a Deviation,
-    ) -> impl Iterator<Item = &'a (Deviation, Inputs)> + Clone {
-        self.0.iter().filter(|(change, _)| change.is_at(at))
+    ) -> impl Iterator<Item = &'a ControlChange> + Clone {
+        self.0.iter().filter(|change| change.deviation.is_at(at))
+    }
+
+    /// Whether the control has changed in the field of `at` just before or after the round at `round_index`.
+    pub(crate) fn has_change_near(&self, at: &Deviation, round_index: usize) -> bool {
+        self.list_changes(at).any(|it| (round_index..=round_index + 1).contains(&it.round_index))
     }
 
     /// Whether the control has had the path or the terms that the candidate has in `found`.
-    pub(crate) fn has_candidate_value(&self, found: &Deviation) -> bool {
-        let mut changes = self.list_changes(found).map(|(change, _)| change);
+    fn has_candidate_value(&self, found: &Deviation) -> bool {
+        let mut changes = self.list_changes(found).map(|change| &change.deviation);
         if found.terms.is_empty() {
             return changes.any(|change| change.terms.is_empty());
         }
@@ -70,8 +89,8 @@ impl ControlChanges {
     /// inputs may follow from those, and counts only with the candidate's value.
     pub(crate) fn has_variation(&self, found: &Deviation, is_random: bool) -> bool {
         let mut changes = (self.list_changes(found))
-            .filter(|(_, inputs)| is_random || *inputs == Inputs::Equal)
-            .map(|(change, _)| change);
+            .filter(|change| is_random || change.inputs == Inputs::Equal)
+            .map(|change| &change.deviation);
         let is_varying = |term: &ChangedTerm| {
             changes.clone().flat_map(|it| &it.terms).any(|change| is_within_change(term, change))
         };
@@ -109,7 +128,7 @@ pub(crate) fn may_be_rare_path(
 fn has_reference(result: &RoundResult, found: &Deviation) -> bool {
     let is_own_error = found.is_server_error() && found.has_reference_below_500();
     result.is_reproduced()
-        || result.outdated_fields.is_empty()
+        || result.control_only.is_empty()
             && (result.is_control_usable || !result.has_unanswered_call && is_own_error)
 }
 
@@ -153,7 +172,7 @@ pub(crate) fn find_clearance(
         return Some(Clearance::ControlVariation);
     }
     let is_rare_path = |it: &Deviation| {
-        conditions.profile.is_rare_path(conditions.route, &it.field)
+        conditions.profile.is_rare_path(conditions.route, &it.to_rare_path(Side::Candidate))
             && may_be_rare_path(result, it, results, conditions)
     };
     (results.len() >= VARIATION_ROUND_COUNT && deviations.any(is_rare_path))

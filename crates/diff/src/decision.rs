@@ -66,6 +66,8 @@ pub(crate) struct Conditions<'a> {
     pub(crate) replaced_results: &'a [RoundResult],
     /// Whether neither production nor the first round's control has answered.
     pub(crate) has_production_failed: bool,
+    /// Whether one round does not show that the first round's noise is random.
+    pub(crate) needs_second_draw: bool,
     /// The cause that the engine has found for the confirmed deviations.
     pub(crate) recorded_cause: Option<InconclusiveReason>,
     /// A round in which the candidate did what the control did in another.
@@ -150,11 +152,15 @@ pub(crate) fn decide_verdict(results: &[RoundResult], conditions: Conditions) ->
     }
     match decide_from_rounds(results, conditions) {
         decision @ Decision::Repeat(_) => decision,
+        Decision::Match(_) | Decision::Mismatch(..)
+            if results.len() == 1 && conditions.needs_second_draw =>
+        {
+            Decision::Repeat(Repetition::default())
+        }
         Decision::Mismatch(index, fields, _) => {
             decide_after_confirmation(results, index, fields, conditions)
                 .apply_cause(conditions.recorded_cause)
         }
-        Decision::Match(_) if needs_second_draw(results) => Decision::Repeat(Repetition::default()),
         decision => check_evidence(results, conditions).unwrap_or(decision),
     }
 }
@@ -339,10 +345,6 @@ fn decide_from_rounds(results: &[RoundResult], conditions: Conditions) -> Decisi
     Decision::Unreproduced(last_index)
 }
 
-fn needs_second_draw(results: &[RoundResult]) -> bool {
-    matches!(results, [only] if only.needs_second_draw)
-}
-
 /// Decides the candidate's other deviations as if it lacked those in the confirmed `fields` of the round at `index`.
 /// A rule or a report may accept those, which must change nothing about the others.
 fn decide_after_confirmation(
@@ -351,9 +353,6 @@ fn decide_after_confirmation(
     fields: Vec<(Channel, String)>,
     conditions: Conditions,
 ) -> Decision {
-    if needs_second_draw(results) {
-        return Decision::Repeat(Repetition::default());
-    }
     let is_confirmed = |found: &Deviation| contains_field(&fields, found.channel, &found.field);
     let is_excluded = |found: &Deviation| is_confirmed(found) || (conditions.is_accepted)(found);
     let remaining = Conditions { is_accepted: &is_excluded, ..conditions };

@@ -1,7 +1,7 @@
 //! A place where one execution differs from another, before anything is concluded from it.
 
-use shadowtee_verdict::{Channel, DifferenceKind};
-use xxhash_rust::xxh3::xxh3_64;
+use shadowtee_verdict::{Channel, DifferenceKind, RarePath, Side};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::differences::scrub_and_truncate;
 use crate::identifier::{FieldName, Generated, are_independent};
@@ -84,6 +84,22 @@ impl Deviation {
                     || (term.actual.contains(char::is_alphabetic)
                         && are_independent(&term.reference, &term.actual))
             }
+        }
+    }
+
+    /// Returns it as a path that `side` alone has taken. It must be between the control and the candidate.
+    pub(crate) fn to_rare_path(&self, side: Side) -> RarePath {
+        let direction = match (self.kind, side) {
+            (DifferenceKind::Missing, Side::Control)
+            | (DifferenceKind::Extra | DifferenceKind::Repeated, Side::Candidate) => 1,
+            (DifferenceKind::Missing, Side::Candidate)
+            | (DifferenceKind::Extra | DifferenceKind::Repeated, Side::Control) => 2,
+            _ => 0,
+        };
+        RarePath {
+            channel: self.channel,
+            hash: xxh3_64_with_seed(self.field.as_bytes(), direction),
+            side,
         }
     }
 

@@ -1,20 +1,19 @@
 //! Collects the rounds of one request until they decide its verdict.
 
+mod rare_paths;
 mod replaced;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use shadowtee_capture::RowChange;
 use shadowtee_verdict::{
-    Channel, Comparison, DifferenceKind, Disposition, InconclusiveReason, Side, Suspect,
-    VerdictKind,
+    Comparison, DifferenceKind, Disposition, InconclusiveReason, Suspect, VerdictKind,
 };
 
 pub use self::replaced::ReplacedExecution;
 use crate::cause::assign_causes;
-use crate::clearing::{
-    Clearance, ControlChanges, list_clearances, list_unexplained, may_be_rare_path,
-};
+use crate::clearing::{ControlChanges, list_unexplained};
 use crate::comparator::{Comparator, build_comparison};
 use crate::decision::{Conditions, Decision, MAX_ROUND_COUNT, Repetition, decide_verdict};
 use crate::deviation::Deviation;
@@ -66,6 +65,8 @@ pub struct Reexecution {
     replaced_executions: Vec<ReplacedExecution>,
     replaced_results: Vec<RoundResult>,
     recorded_cause: Option<InconclusiveReason>,
+    /// Whether production has a value too that the first round took for a random one of the control.
+    has_production_draw: bool,
     is_measuring: bool,
     /// The profile's version when `results` were computed.
     profile_version: u64,
@@ -92,6 +93,7 @@ impl Reexecution {
             replaced_executions: Vec::new(),
             replaced_results: Vec::new(),
             recorded_cause: None,
+            has_production_draw: false,
             is_measuring: false,
             profile_version: comparator.profile_version(),
             decision: Decision::Repeat(Repetition::default()),
@@ -176,6 +178,11 @@ impl Reexecution {
         field.map_or(0, |field| xxhash_rust::xxh3::xxh3_64(field.as_bytes()))
     }
 
+    fn create_scope<'a>(&'a self, comparator: &'a Comparator) -> Scope<'a> {
+        let timestamp = self.rounds[0].production.capture.header.timestamp;
+        Scope::new(&comparator.settings, &self.route, timestamp)
+    }
+
     fn get_deciding_index(&self) -> usize {
         match self.decision {
             Decision::Repeat(_) => self.rounds.len() - 1,
@@ -207,7 +214,7 @@ impl Reexecution {
                 // A restart may have erased what the control's rows depend on, and that is no variation.
                 if previous.has_new_processes == round.has_new_processes {
                     self.record_control_differences(comparator, &deviations);
-                    self.control_changes.add_deviations(&deviations, inputs);
+                    self.control_changes.add_deviations(&deviations, inputs, self.rounds.len());
                 }
                 scope.learn_variations(
                     &deviations,
@@ -245,6 +252,27 @@ impl Reexecution {
         let mut profile = comparator.settings.profile.write();
         for deviation in deviations {
             profile.record_control_difference(&self.route, &deviation.field);
+        }
+    }
+
+    /// Asks for a second round if the only one has noise in a value of the control that production has too, in its
+    /// messages or in the `logged_rows` that it wrote. The control has then not drawn that value.
+    pub fn check_production_values<'a>(
+        &mut self,
+        comparator: &Comparator,
+        logged_rows: impl Iterator<Item = &'a RowChange> + Clone,
+    ) {
+        let ([round], [result]) = (&self.rounds[..], &self.results[..]) else { return };
+        let effects = result.noise.iter().filter(|it| !it.deviation.channel.is_captured());
+        let mut terms = effects.flat_map(|it| &it.deviation.terms);
+        self.has_production_draw = terms.any(|term| {
+            let mut values = logged_rows.clone().flat_map(|row| row.new_values.iter().flatten());
+            let finder = memchr::memmem::Finder::new(&term.reference);
+            values.any(|value| finder.find(value.as_bytes()).is_some())
+                || round.production.list_masked_texts().iter().any(|it| finder.find(it).is_some())
+        });
+        if self.has_production_draw {
+            self.update_decision(comparator);
         }
     }
 
@@ -411,6 +439,7 @@ impl Reexecution {
             replaced_results: &self.replaced_results,
             has_production_failed: outcomes.iter().all(|outcome| outcome.response().is_none()),
             recorded_cause: self.recorded_cause,
+            needs_second_draw: self.has_production_draw || self.results[0].needs_second_draw,
             match_across_rounds,
             is_accepted: &|found| scope.find_acceptance(found).is_some(),
         })
@@ -427,38 +456,6 @@ impl Reexecution {
             fields.iter().for_each(|field| profile.record_intermittence(scope.route, field));
         }
         decision
-    }
-
-    /// Returns the fields in which one side alone has had a path in only some executions, each with that side.
-    fn list_rare_paths(&self, scope: &Scope) -> BTreeMap<(Channel, String), Side> {
-        let mut paths = BTreeMap::new();
-        let has_difference =
-            |it: &RoundResult| !it.candidate.is_empty() || !it.outdated_fields.is_empty();
-        if !self.results.iter().chain(&self.replaced_results).any(has_difference) {
-            return paths;
-        }
-        let outdated_fields = self.results[0].outdated_fields.iter();
-        paths.extend(outdated_fields.map(|field| (field.clone(), Side::Control)));
-        self.use_conditions(scope, |conditions| {
-            for (_, result, found, clearance) in list_clearances(&self.results, conditions) {
-                let side = match clearance {
-                    _ if self.is_blamed(found)
-                        || !may_be_rare_path(result, found, &self.results, conditions) =>
-                    {
-                        continue;
-                    }
-                    None | Some(Clearance::RarePath) => Side::Candidate,
-                    Some(Clearance::ControlVariation)
-                        if self.control_changes.has_candidate_value(found) =>
-                    {
-                        Side::Control
-                    }
-                    Some(_) => continue,
-                };
-                paths.insert((found.channel, found.field.clone()), side);
-            }
-        });
-        paths
     }
 
     /// A service that chooses its path at random may take production's in a different round on each side.
@@ -589,12 +586,7 @@ impl Reexecution {
     /// Returns the comparison. `session` remembers first causes, so call it in the session's order.
     pub fn finish(mut self, comparator: &Comparator, session: &mut SessionState) -> Comparison {
         let (mut kind, index) = (self.get_verdict(comparator), self.get_deciding_index());
-        let timestamp = self.rounds[0].production.capture.header.timestamp;
-        let rare_paths =
-            self.list_rare_paths(&Scope::new(&comparator.settings, &self.route, timestamp));
-        for ((_, field), &side) in &rare_paths {
-            comparator.settings.profile.write().count_rare_path(&self.route, field, side);
-        }
+        let (rare_paths, has_only_rare_paths) = self.record_rare_paths(comparator);
         self.rounds.extend(self.replaced_executions.drain(..).map(|it| it.round));
         self.results.append(&mut self.replaced_results);
         let (round, mut result) = (&self.rounds[index], self.results.remove(index));
@@ -654,6 +646,8 @@ impl Reexecution {
             candidate: Some(round.candidate.measure()),
             control: Some(round.control.measure()),
             evidence,
+            rare_paths,
+            has_only_rare_paths,
             ..build_comparison(&capture.header, self.route, kind, differences, notes)
         }
     }

@@ -114,8 +114,8 @@ pub(crate) struct RoundResult {
     pub(crate) production: Option<Vec<Deviation>>,
     /// Whether the control took production's path, so that it is a reference for the candidate.
     pub(crate) is_control_usable: bool,
-    /// Where the candidate has production's value, and the control has not.
-    pub(crate) outdated_fields: Vec<(Channel, String)>,
+    /// Between the control and the candidate, where only the candidate has production's value.
+    pub(crate) control_only: Vec<Deviation>,
     /// The fields of `candidate` in which the control has a value of the request.
     pub(crate) input_fields: Vec<String>,
     /// Whether it is of a spare pair's execution that is none of the request's rounds.
@@ -285,7 +285,7 @@ impl Round {
         scope.remove_production_noise(&mut reference);
         let (mut candidate, mut production) = (self.compare_sides(scope), None);
         scope.remove_side_noise(&mut candidate, Inputs::Equal, Some(&reference), ReuseCheck::Full);
-        let mut outdated_fields = Vec::new();
+        let mut control_only = Vec::new();
         if !candidate.deviations.is_empty() {
             let mut findings = self.compare_with_production(scope, Side::Candidate);
             let own_deviations: Vec<_> = (findings.deviations)
@@ -301,8 +301,7 @@ impl Round {
                     && !is_at(&findings.deviations, deviation)
                     && is_at(&reference.deviations, deviation)
             });
-            let excused =
-                excused.inspect(|it| outdated_fields.push((it.channel, it.field.clone())));
+            let excused = excused.inspect(|it| control_only.push(it.clone()));
             // The candidate's value is production's only up to noise.
             let noise = excused.filter(|deviation| is_at(&all_deviations, deviation));
             candidate.noise.extend(noise.map(Noise::from));
@@ -329,7 +328,7 @@ impl Round {
             reference: reference.deviations,
             candidate: candidate.deviations,
             restored_count: 0,
-            outdated_fields,
+            control_only,
             is_replaced_repetition: false,
             repeated_fields: Vec::new(),
             noise: candidate.noise,

@@ -289,7 +289,8 @@ fn check_route(route: &RouteReport, has_counts: bool, config: &GateConfig) -> Ch
     failures.extend(increases.map(|increase| increase.describe()));
     let is_optional = !has_counts || is_optional_route(route, config);
     let count_verdicts = |reason| route.inconclusive_reasons.get(&reason).copied();
-    if let Some(count) = count_verdicts(InconclusiveReason::NotReproduced) {
+    let count = count_verdicts(InconclusiveReason::NotReproduced).unwrap_or(0);
+    if let count @ 1.. = count.saturating_sub(route.rare_path_count) {
         failures.push(format!(
             "the candidate alone differed in {} requests, and nothing has explained that (not_reproduced)",
             format_count(count)

@@ -158,6 +158,9 @@ pub struct RouteReport {
     pub has_concurrency_regression: bool,
     /// Its inconclusive verdicts by reason.
     pub inconclusive_reasons: BTreeMap<InconclusiveReason, u64>,
+    /// How many of its `not_reproduced` verdicts are rare paths that the control takes too.
+    #[serde(skip)]
+    pub(crate) rare_path_count: u64,
     /// Production's responses.
     pub production: Option<Performance>,
     /// The control's responses.
@@ -214,6 +217,7 @@ impl RouteReport {
             has_concurrency_regression: has_control
                 && is_concurrency_regression(summary.unreproduced),
             inconclusive_reasons: summary.inconclusive_reasons.clone(),
+            rare_path_count: 0,
             production: Performance::new(&summary.production, &LatencyHistogram::default()),
             control: Performance::new(&summary.control, &cold_control),
             candidate: Performance::new(&summary.candidate, &cold_candidate),
@@ -349,7 +353,10 @@ fn describe_run(run: &Run, summary: &RunSummary) -> RunDescription {
 fn list_routes(policy: &Policy, summary: &RunSummary, has_control: bool) -> Vec<RouteReport> {
     let (mut routes, mut compared_methods) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
     for (route, counts) in &summary.routes {
-        routes.push(RouteReport::new(route, counts, summary.costs.get(route), has_control));
+        routes.push(RouteReport {
+            rare_path_count: summary.rare_paths.count_explained_requests(route),
+            ..RouteReport::new(route, counts, summary.costs.get(route), has_control)
+        });
         if let Some((method, template)) = route.split_once(' ') {
             compared_methods.entry(template).or_default().push(method);
         }

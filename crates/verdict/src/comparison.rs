@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::define_reasons;
 
-use crate::{Channel, RequestCost, Verdict};
+use crate::{Channel, RarePath, RequestCost, Verdict};
 
 define_reasons! {
     /// One of the two versions that replay a request.
@@ -57,6 +57,10 @@ pub struct Comparison {
     pub relies_on_rule: bool,
     /// What the request cost on each side.
     pub cost: Option<RequestCost>,
+    /// The paths that one side alone took in only some executions.
+    pub rare_paths: Vec<RarePath>,
+    /// Whether the verdict is `not_reproduced` only for the candidate's `rare_paths`.
+    pub has_only_rare_paths: bool,
 }
 
 impl From<Verdict> for Comparison {
@@ -74,6 +78,8 @@ impl From<Verdict> for Comparison {
             stage: Stage::Concurrent,
             relies_on_rule: false,
             cost: None,
+            rare_paths: Vec::new(),
+            has_only_rare_paths: false,
         }
     }
 }

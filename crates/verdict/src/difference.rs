@@ -85,6 +85,8 @@ impl<'a> StatusChange<'a> {
         values: [&'a Option<String>; 3],
     ) -> Option<Self> {
         let [production, control, candidate] = values.map(|value| value.as_deref());
+        // A control that has the candidate's status differs from production with it.
+        let control = control.filter(|_| control != candidate || production.is_none());
         let [reference, candidate] =
             [control.or(production)?, candidate?].map(|status| status.trim_matches('"'));
         (channel == Channel::Response && field == "status").then_some(Self(reference, candidate))

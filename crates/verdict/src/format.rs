@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::*;
 
 const VERSION_MARKER: u64 = u64::MAX;
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 #[derive(Serialize)]
 struct Body<'a>(#[serde(serialize_with = "RunSummary::serialize")] &'a RunSummary);
@@ -61,9 +61,26 @@ impl<'de> Visitor<'de> for SummaryVisitor {
         }
         match read_element(&mut elements)? {
             VERSION => Ok(read_element::<OwnedBody, _>(&mut elements)?.0),
+            3 => Ok(read_element::<SummaryV3, _>(&mut elements)?.migrate()),
             2 => Ok(read_element::<SummaryV2, _>(&mut elements)?.migrate()),
             version => Err(Error::custom(format_args!("unsupported summary version {version}"))),
         }
+    }
+}
+
+/// Version 3 had no rare paths.
+#[derive(Deserialize)]
+struct SummaryV3 {
+    version_2_fields: SummaryV2,
+    race_checks: BTreeMap<String, RaceSummary>,
+    costs: BTreeMap<String, RouteCost>,
+    verdict_delays: DelayHistogram,
+}
+
+impl SummaryV3 {
+    fn migrate(self) -> RunSummary {
+        let Self { version_2_fields, race_checks, costs, verdict_delays } = self;
+        RunSummary { race_checks, costs, verdict_delays, ..version_2_fields.migrate() }
     }
 }
 

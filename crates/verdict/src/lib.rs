@@ -29,7 +29,7 @@ pub use difference::{
 pub use group::{DifferenceGroup, DifferenceGroups, Example, GroupKey, MAX_EXAMPLE_COUNT};
 pub use histogram::{DelayHistogram, DelayQuantiles, LatencyHistogram};
 pub use race::{Race, RaceSummary};
-pub use rare_paths::PathCounts;
+pub use rare_paths::{PathCounts, RarePath, RarePaths};
 pub use route::{FieldCounts, RouteSummary, SideSummary, UnreproducedCounts};
 pub use summary::{MAX_ROUTE_COUNT, Occurrences, RefusalSummary, RunSummary};
 pub use timeline::Timeline;

@@ -8,7 +8,8 @@ use shadowtee_capture::Timestamp;
 use crate::bounded_map::{MAX_KEY_COUNT, get_entry, limit_key, merge_counts};
 use crate::{
     Comparison, DelayHistogram, DifferenceGroups, InconclusiveReason, OVERFLOW_KEY, RaceSummary,
-    RouteCost, RouteSummary, Side, Timeline, UncomparedEffects, UncomparedKind, VerdictCounts,
+    RarePaths, RouteCost, RouteSummary, Side, Timeline, UncomparedEffects, UncomparedKind,
+    VerdictCounts,
 };
 
 /// A summary counts the verdicts of this many routes separately.
@@ -52,6 +53,8 @@ pub struct RunSummary {
     pub costs: BTreeMap<String, RouteCost>,
     /// The time from each capture to the commit of its verdict. Empty unless the run is live.
     pub verdict_delays: DelayHistogram,
+    /// The paths that one side alone took in only some executions of a request.
+    pub rare_paths: RarePaths,
 }
 
 /// The refused attempts to reach one destination.
@@ -98,6 +101,7 @@ impl RunSummary {
         let route = limit_key(&self.routes, &verdict.route, MAX_ROUTE_COUNT);
         self.get_route_entry(route).add(comparison);
         self.groups.add(route, comparison);
+        self.rare_paths.add(route, comparison);
         if let Some(cost) = &comparison.cost {
             get_entry(&mut self.costs, route, MAX_ROUTE_COUNT).add(comparison, cost);
         }
@@ -170,6 +174,7 @@ impl RunSummary {
         self.verdicts.merge(&other.verdicts);
         self.timeline.merge(&other.timeline);
         self.verdict_delays.merge(&other.verdict_delays);
+        self.rare_paths.merge(&other.rare_paths);
         for (route, summary) in &other.routes {
             self.get_route_entry(route).merge(summary);
         }

@@ -162,6 +162,20 @@ fn a_version_2_summary_is_migrated_whole() {
     assert_eq!(postcard::from_bytes(&bytes), Ok((summarize_with_every_field(), 7_u8)));
 }
 
+fn summarize_with_version_3_fields() -> RunSummary {
+    let mut summary = summarize_with_every_field();
+    summary.get_race_entry("GET /a");
+    summary.costs.insert("GET /a".into(), RouteCost::default());
+    summary.verdict_delays.add(Duration::from_secs(20));
+    summary
+}
+
+#[test]
+fn a_version_3_summary_is_migrated_whole() {
+    let bytes = [include_bytes!("summary-3.postcard").as_slice(), &[7]].concat();
+    assert_eq!(postcard::from_bytes(&bytes), Ok((summarize_with_version_3_fields(), 7_u8)));
+}
+
 #[test]
 fn an_unknown_version_is_refused() {
     let mut bytes = postcard::to_stdvec(&summarize(0..1)).unwrap();

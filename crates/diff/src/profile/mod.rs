@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
-use shadowtee_verdict::{DifferenceKind, PathCounts, Side};
+use shadowtee_verdict::{DifferenceKind, PathCounts, RarePath};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use self::choices::ChoiceBalance;
@@ -84,7 +84,7 @@ struct FieldProfile {
     is_unstable: bool,
     /// Whether executions of the control on one state have differed in it, for whatever reason.
     has_varied: bool,
-    /// In how many requests each side alone has had a rare path here.
+    /// Only the entry for the name of a [`RarePath`] has any.
     rare_path_counts: PathCounts,
     /// Whether the candidate has differed here in only some rounds, and restarts showed no such control.
     is_intermittent: bool,
@@ -202,13 +202,16 @@ impl Profile {
         }
     }
 
-    /// Whether the control alone has a rare path at `field` too, and not significantly less often than the candidate.
-    pub fn is_rare_path(&self, route: &str, field: &str) -> bool {
-        self.get_field(route, field).is_some_and(|field| field.rare_path_counts.is_balanced())
+    /// Whether the control alone takes `path` too, and not significantly less often than the candidate.
+    pub fn is_rare_path(&self, route: &str, path: &RarePath) -> bool {
+        self.get_field(route, &path.format_name())
+            .is_some_and(|it| it.rare_path_counts.is_balanced())
     }
 
-    pub fn count_rare_path(&mut self, route: &str, field: &str, side: Side) {
-        self.update_field(route, field, |field| field.rare_path_counts.add_request(side));
+    pub fn count_rare_path(&mut self, route: &str, path: &RarePath) {
+        self.update_field(route, &path.format_name(), |it| {
+            it.rare_path_counts.add_request(path.side)
+        });
     }
 
     pub fn is_intermittent(&self, route: &str, field: &str) -> bool {

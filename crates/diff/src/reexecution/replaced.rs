@@ -31,11 +31,6 @@ impl ReplacedExecution {
 }
 
 impl Reexecution {
-    fn create_scope<'a>(&'a self, comparator: &'a Comparator) -> Scope<'a> {
-        let timestamp = self.rounds[0].production.capture.header.timestamp;
-        Scope::new(&comparator.settings, &self.route, timestamp)
-    }
-
     /// Whether `execution` has a difference that nothing clears, and that the evidence lacks so far.
     pub fn lacks_difference_of(
         &self,

@@ -2,6 +2,8 @@
 
 use std::cell::Cell;
 
+use shadowtee_verdict::RunSummary;
+
 use crate::support::*;
 
 /// Returns a function that gives the index of the round to which an execution belongs.
@@ -104,18 +106,46 @@ fn the_same_scenarios_match_without_a_wrong_round() {
 }
 
 #[test]
-fn a_random_value_in_place_of_the_requests_is_a_mismatch_after_any_number_of_draws() {
-    let mut session = Session::new();
-    let insert = |key: &str| respond_ok("{}").with_row("orders", "", &format!("id=1,key={key}"));
-    for _ in 0..700 {
-        let description = session.describe_service("POST /a", |it| insert(&it.random.draw_uuid()));
-        assert_eq!(description, "match");
-    }
+fn a_random_value_in_place_of_a_sent_or_stored_one_is_a_mismatch_after_any_number_of_draws() {
     let key = Random(1).draw_uuid();
-    let description = session.describe_service(&format!("POST /a?key={key}"), |execution| {
-        insert(&execution.select(key.clone(), execution.random.draw_uuid()))
-    });
-    assert_eq!(description, "mismatch; orders.key changed");
+    let insert = |key: &str| respond_ok("{}").with_row("orders", "", &format!("id=1,key={key}"));
+    for is_sent in [true, false] {
+        let mut session = Session::new();
+        for _ in 0..700 {
+            let description =
+                session.describe_service("POST /a", |it| insert(&it.random.draw_uuid()));
+            assert_eq!(description, "match");
+        }
+        let line = if is_sent { format!("POST /a?key={key}") } else { "POST /a".into() };
+        let description = session.describe_service(&line, |execution| match execution.role {
+            Role::Production if is_sent => respond_ok("{}"),
+            _ => insert(&execution.select(key.clone(), execution.random.draw_uuid())),
+        });
+        assert_eq!(description, "mismatch; orders.key changed", "{is_sent}");
+    }
+}
+
+#[test]
+fn the_runs_summary_explains_a_rare_path_unless_the_candidate_takes_it_more_often() {
+    for (candidate_interval, expected) in [(100, true), (12, false)] {
+        let mut explained_count = 0;
+        for seed in 0..10 {
+            let (mut session, mut summary) =
+                (Session { seed, ..Session::new() }, RunSummary::default());
+            for _ in 0..600 {
+                summary.add(&session.compare_service("POST /a", |execution| {
+                    match execution.random.draw_below(execution.select(100, candidate_interval)) {
+                        0 => write(&[("reviews", "", "order_id=7")]),
+                        _ => write(&[]),
+                    }
+                }));
+            }
+            assert_eq!(summary.verdicts.mismatches, 0, "seed {seed}");
+            let count = summary.rare_paths.count_explained_requests("POST /a");
+            explained_count += u64::from(count == summary.verdicts.inconclusive);
+        }
+        assert_eq!(explained_count, if expected { 10 } else { 0 }, "{candidate_interval}");
+    }
 }
 
 const STORES: [&str; 2] = ["north", "south"];

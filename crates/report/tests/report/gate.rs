@@ -498,3 +498,33 @@ fn skipped_pairs_are_listed_as_untested_if_another_route_that_changes_rows_was_c
     let expected = format!("{CHECKOUT} changes rows, and was not checked for races.");
     assert!(report.untested.contains(&expected), "{:?}", report.untested);
 }
+
+#[test]
+fn a_rare_path_passes_if_the_control_takes_it_too_and_not_significantly_less_often() {
+    // The numbers of the candidate's and the control's requests, and of the control's on another route.
+    for (channel, counts, is_rare_path, expected) in [
+        (Channel::Rows, [1, 0, 0], true, false),
+        (Channel::Rows, [2, 1, 0], true, true),
+        (Channel::Rows, [2, 1, 0], false, false),
+        (Channel::Rows, [2, 0, 1], true, true),
+        (Channel::Response, [2, 0, 1], true, false),
+        (Channel::Rows, [9, 1, 0], true, false),
+        (Channel::Rows, [6, 0, 50], true, false),
+    ] {
+        let mut results = build_results(10);
+        let sources =
+            [(Side::Candidate, CHECKOUT), (Side::Control, CHECKOUT), (Side::Control, "GET /b")];
+        for ((side, route), count) in sources.into_iter().zip(counts) {
+            let mut comparison = build_comparison(0, route, vec![]);
+            comparison.rare_paths.push(RarePath { channel, hash: 1, side });
+            if side == Side::Candidate {
+                comparison.verdict.kind =
+                    VerdictKind::Inconclusive(InconclusiveReason::NotReproduced);
+                comparison.has_only_rare_paths = is_rare_path;
+            }
+            (0..count).for_each(|_| results.summary.add(&comparison));
+        }
+        let failed_checks = list_failed_checks(&results, "gate.optional_routes = ['*']");
+        assert_eq!(failed_checks.is_empty(), expected, "{channel} {counts:?} {is_rare_path}");
+    }
+}

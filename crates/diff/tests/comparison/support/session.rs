@@ -177,7 +177,7 @@ impl Session {
     /// Each two rounds after the first have equal inputs.
     fn repeat_rounds(
         &mut self,
-        production: &Production,
+        (production, logged_rows): (&Production, &[RowChange]),
         service: Service,
         identifiers: &SessionIdentifiers,
     ) -> Reexecution {
@@ -191,6 +191,7 @@ impl Session {
             (execute_round(self, 0, Repetition::default()), self.caveats.clone());
         let mut rounds =
             Reexecution::from_first_execution(&self.comparator, round, caveats, Measuring::IfDue);
+        rounds.check_production_values(&self.comparator, logged_rows.iter());
         let mut round_count = 1;
         while let Some(repetition) = rounds.get_repetition() {
             let round = execute_round(self, round_count, repetition);
@@ -204,9 +205,10 @@ impl Session {
     pub fn compare_request(&mut self, request: Request, service: Service) -> Comparison {
         self.counters.request_count += 1;
         let [production, control, candidate] = self.get_learned_executions().map(service);
+        let logged_rows = production.rows.clone();
         let production = self.build_production(request, production);
         let identifiers = SessionIdentifiers { messages: self.state.clone(), ..Default::default() };
-        let rounds = self.repeat_rounds(&production, service, &identifiers);
+        let rounds = self.repeat_rounds((&production, &logged_rows), service, &identifiers);
         let learned_round = Round {
             candidate: candidate.observe(&production.calls),
             control: control.observe(&production.calls),

@@ -27,6 +27,17 @@ fn has_unexpected_error(round: &Round) -> bool {
             .any(|it| it.outcome.response().is_some() && has_server_error(it))
 }
 
+/// Whether `outcomes` have one status, and the same words in their bodies. A term with a digit may be a time or an ID.
+fn is_same_error(outcomes: [&shadowtee_capture::Outcome; 2]) -> bool {
+    let [first, other] = outcomes.map(|outcome| {
+        let response = outcome.response()?;
+        let terms = response.body.split(|&byte| !byte.is_ascii_alphanumeric() && byte != b'-');
+        let words = terms.filter(|term| !term.is_empty() && !term.iter().any(u8::is_ascii_digit));
+        Some((response.status, Vec::from_iter(words)))
+    });
+    first == other
+}
+
 fn has_no_server_error(round: &Round) -> bool {
     !round.list_observations().any(has_server_error)
 }
@@ -52,7 +63,7 @@ impl RequestReplay<'_> {
         {
             return Ok(execution);
         }
-        let is_caused_by_reset = self.does_clock_reset_cause_error(view).await?;
+        let is_caused_by_reset = self.does_clock_reset_cause_error(view, &execution.round).await?;
         self.use_route(|it| it.clock_reset_checks.record_attempt(is_caused_by_reset));
         if !is_caused_by_reset {
             return Ok(execution);
@@ -61,9 +72,13 @@ impl RequestReplay<'_> {
         self.execute_again(view, 0, AllowedHistory::Any).await
     }
 
-    /// Whether the same processes fail after their clock has gone back, and not once it has caught up. New ones
+    /// Whether the same processes fail as in `failed` after their clock has gone back, and not once it has caught up. New ones
     /// would not tell the clock from what the old ones remember.
-    async fn does_clock_reset_cause_error(&self, view: &View) -> Result<bool, ReplayError> {
+    async fn does_clock_reset_cause_error(
+        &self,
+        view: &View,
+        failed: &Round,
+    ) -> Result<bool, ReplayError> {
         let Engine { pool, production, .. } = self.engine;
         let lease = pool.lease_spare_pair(production, AllowedHistory::Any, self.subject).await?;
         let get_latest_time =
@@ -78,7 +93,13 @@ impl RequestReplay<'_> {
         let mut gap = Some(Duration::ZERO);
         for is_reset in [false, false, true, true, false] {
             let has_expected_result = match is_reset {
-                true => has_unexpected_error(&execute_at(view.time, None).await?),
+                true => {
+                    let round = execute_at(view.time, None).await?;
+                    let mut sides = failed.list_observations().zip(round.list_observations());
+                    sides.all(|(first, other)| {
+                        !has_server_error(first) || is_same_error([&first.outcome, &other.outcome])
+                    })
+                }
                 false => has_no_server_error(&execute_at(get_latest_time(), gap.take()).await?),
             };
             if !has_expected_result {
@@ -127,5 +148,31 @@ impl RequestReplay<'_> {
             rounds.withhold_verdict(InconclusiveReason::Clock);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shadowtee_capture::{Outcome, Response};
+
+    use super::is_same_error;
+
+    #[test]
+    fn a_clock_reset_explains_only_the_error_that_it_causes() {
+        let respond = |status, body: &'static str| {
+            Outcome::Response(Response { status, body: body.into(), ..Response::default() })
+        };
+        let reset = respond(500, "Clock moved backwards by 12 ms (7f3a-ab)");
+        for (status, body, expected) in [
+            (500, "Clock moved backwards by 4980 ms (cd-19e2)", true),
+            (500, "Division by zero", false),
+            (503, "Clock moved backwards by 12 ms (7f3a-ab)", false),
+        ] {
+            assert_eq!(
+                is_same_error([&respond(status, body), &reset]),
+                expected,
+                "{status} {body}"
+            );
+        }
     }
 }

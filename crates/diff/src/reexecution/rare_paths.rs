@@ -1,0 +1,50 @@
+//! Counts the paths that one side alone took in only some executions of a request.
+
+use std::collections::BTreeSet;
+
+use shadowtee_verdict::{RarePath, Side};
+
+use super::Reexecution;
+use crate::clearing::{Clearance, list_clearances, may_be_rare_path};
+use crate::comparator::Comparator;
+use crate::decision::Decision;
+use crate::round::RoundResult;
+
+impl Reexecution {
+    /// Adds the request's rare paths to the profile. Returns them, and whether they alone leave it unexplained.
+    pub(super) fn record_rare_paths(&self, comparator: &Comparator) -> (Vec<RarePath>, bool) {
+        let has_difference =
+            |it: &RoundResult| !it.candidate.is_empty() || !it.control_only.is_empty();
+        if !self.results.iter().chain(&self.replaced_results).any(has_difference) {
+            return (Vec::new(), false);
+        }
+        let control_only = self.results[0].control_only.iter();
+        let mut paths = BTreeSet::from_iter(control_only.map(|it| it.to_rare_path(Side::Control)));
+        let mut has_only_rare_paths = matches!(self.decision, Decision::Unexplained(_));
+        self.use_conditions(&self.create_scope(comparator), |conditions| {
+            let mut fields = BTreeSet::new();
+            for (index, result, found, clearance) in list_clearances(&self.results, conditions) {
+                if self.is_blamed(found)
+                    || !may_be_rare_path(result, found, &self.results, conditions)
+                {
+                    has_only_rare_paths &= clearance.is_some();
+                    continue;
+                }
+                // Only the first round with a difference counts, since it decides how many follow.
+                let side = match clearance {
+                    None | Some(Clearance::RarePath) => Some(Side::Candidate),
+                    Some(Clearance::ControlVariation) => {
+                        self.control_changes.has_change_near(found, index).then_some(Side::Control)
+                    }
+                    Some(_) => continue,
+                };
+                if fields.insert(&found.field) {
+                    paths.extend(side.map(|side| found.to_rare_path(side)));
+                }
+            }
+        });
+        let mut profile = comparator.settings.profile.write();
+        paths.iter().for_each(|path| profile.count_rare_path(&self.route, path));
+        (Vec::from_iter(paths), has_only_rare_paths)
+    }
+}
