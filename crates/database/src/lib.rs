@@ -54,8 +54,8 @@ pub use crate::store::{
 pub use crate::undo::{DatabaseCommits, UndoableDatabase};
 pub use crate::vacuum::{FOREIGN_ANCESTORS_QUERY, vacuum_database};
 pub use crate::writer::{
-    Assignment, PatchOperation, PatchWriter, Precedence, RowWriter, SourceWriter, StatementError,
-    StoredRows, TriggerName, list_triggers,
+    Assignment, FoundRows, PatchOperation, PatchWriter, Precedence, RowLookup, RowWriter,
+    SourceWriter, StatementError, StoredRows, TriggerName, list_triggers,
 };
 
 /// Puts every schema on the search path of a session, and returns the path.

@@ -322,6 +322,11 @@ impl ServerMonitor {
         self.log.get_last_lines()
     }
 
+    /// Connects to `database` as the superuser.
+    pub async fn connect_as_admin(&self, database: &str) -> Result<tokio_postgres::Client> {
+        self.connector.connect(database).await
+    }
+
     /// Fails unless the server accepts a new connection.
     pub async fn check_connection(&self) -> Result<()> {
         self.connector.connect("template1").await.map(drop)

@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use futures::future::{OptionFuture, join};
 use parking_lot::Mutex;
-use shadowtee_capture::{RowChange, Timestamp};
+use shadowtee_capture::{RowChange, TableSchema, Timestamp};
 use shadowtee_database::{
-    ChangeLogDescription, ConnectionCount, DatabaseImage, MigrationEffect, ServerMonitor,
-    ShadowDatabase,
+    ChangeLogDescription, ConnectionCount, DatabaseImage, FoundRows, MigrationEffect, RowLookup,
+    ServerMonitor, ShadowDatabase,
 };
 use shadowtee_overlay::OwnedDirectory;
 use shadowtee_sandbox::Sandbox;
@@ -163,6 +163,18 @@ impl StateServer {
     /// Calls `read` while the history cannot change.
     pub fn read_history<T>(&self, read: impl FnOnce(&ChangeHistory) -> T) -> T {
         self.handle.follower.read_history(read)
+    }
+
+    /// Whether [`Self::find_rows`] can read `table`. A server without branches cannot read any.
+    pub fn has_table(&self, table: &TableSchema) -> bool {
+        self.handle.shared.as_ref().is_some_and(|server| server.find_catalog(table).is_some())
+    }
+
+    /// Executes `lookup` on the newest state. One that times out, or does not fit its table, finds nothing.
+    pub async fn find_rows(&self, lookup: &RowLookup<'_>) -> Result<FoundRows> {
+        let Some(server) = &self.handle.shared else { return Ok(Vec::new()) };
+        let state = self.read_history(ChangeHistory::last_state);
+        self.check_result(server.find_rows(lookup, state).await).await
     }
 
     /// Serves a new branch at production's addresses in `sandbox`, which must have the certificate

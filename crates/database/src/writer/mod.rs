@@ -3,6 +3,7 @@
 //! The follower's [`SourceWriter`] and an overlay's [`RowWriter`] share the statements.
 
 mod executor;
+mod lookup;
 mod patch;
 mod patch_sql;
 mod plan;
@@ -19,6 +20,7 @@ use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
 use self::executor::Executor;
+pub use self::lookup::{FoundRows, RowLookup};
 pub use self::patch::{Assignment, PatchOperation, PatchWriter, Precedence};
 use self::plan::{Group, UpdateScope, Write, plan_batches, plan_serially};
 pub use self::source::{SourceWriter, StoredRows};

@@ -5,6 +5,7 @@
 
 mod attachment;
 mod fetch;
+pub(super) mod references;
 
 use std::cell::LazyCell;
 use std::iter::repeat;
@@ -19,6 +20,7 @@ use shadowtee_verdict::Side;
 
 pub(crate) use self::attachment::Attachment;
 pub(super) use self::fetch::precedes_differences;
+use self::references::RowReference;
 use super::commits::Counterparts;
 use super::own_identifiers::list_generated_values;
 use super::pair::Execution;
@@ -49,6 +51,8 @@ pub(super) struct DatedDifference {
     pub origin: u64,
     /// The shared row that the first private difference of a row continues.
     pub base: Option<RowPatch>,
+    /// The values in `difference` that another engine must look up.
+    pub references: Vec<RowReference>,
     /// The columns whose write is an increment. `None` stands for all integer columns.
     pub counter_columns: Option<Vec<String>>,
 }
@@ -62,6 +66,7 @@ impl DatedDifference {
             is_keyed: true,
             origin: 0,
             base: None,
+            references: Vec::new(),
             counter_columns: None,
         }
     }

@@ -221,9 +221,9 @@ impl SessionMemory {
         }
     }
 
-    /// Whether the session has inserted the row that `change` of the control writes.
-    pub(super) fn has_inserted(&self, change: &RowChange) -> bool {
-        self.writes[Side::Control as usize].has_extra_row(identify_row(change), Position::default())
+    /// Whether the session has inserted the row that `change` of `side` writes.
+    pub(super) fn has_inserted(&self, side: Side, change: &RowChange) -> bool {
+        self.writes[side as usize].has_extra_row(identify_row(change), Position::default())
     }
 
     /// Adds a write of `side` that production's rows will never have. Its execution had `rows` at `position`.
@@ -284,12 +284,7 @@ impl SessionMemory {
         (shared, history): (&SharedRows, &ChangeHistory),
         attachments: Vec<Attachment>,
     ) {
-        // The requests after `log_end` are repeated, and draw their keys again.
-        let is_repeated = |attachment: &&Attachment| {
-            let mut times = attachment.differences.iter().map(|it| it.date.get_time());
-            self.differences.log_end.is_some_and(|end| times.all(|time| time > end))
-        };
-        let offsets = attachments.iter().filter(|it| !is_repeated(it)).map(|it| it.sequence_offset);
+        let offsets = attachments.iter().map(|it| it.sequence_offset);
         self.sequence_offset = offsets.fold(self.sequence_offset, u64::max);
         self.differences.restore_attachments((shared, history), attachments);
     }

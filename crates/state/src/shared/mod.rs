@@ -6,6 +6,7 @@ mod catalog;
 mod connections;
 mod database_branch;
 mod library;
+mod lookup;
 mod omitted_rows;
 mod process;
 mod timeline;

@@ -9,14 +9,25 @@ use shadowtee_diff::RowDifference;
 use shadowtee_state::ChangeHistory;
 
 use crate::engine::differences::{Attachment, DatedDifference, generates_key, place_differences};
+use crate::engine::restoration::may_be_backfilled;
 use crate::engine::shared_rows::SharedRows;
 
 /// A partition's attempt numbers its differences from a random origin on, and has fewer than this.
 const ORIGIN_COUNT: u64 = 1 << 40;
 
+/// A difference's date and its number in the order of arrival.
+type QueueKey = (Timestamp, u64);
+
+#[derive(Default)]
 pub(in crate::engine) struct DifferenceQueue {
-    /// By date and arrival.
-    differences: BTreeMap<(Timestamp, u64), DatedDifference>,
+    differences: BTreeMap<QueueKey, DatedDifference>,
+    /// Those that must first be adapted to the engine's rows.
+    unresolved: BTreeMap<QueueKey, DatedDifference>,
+    /// That of the engine's generation.
+    snapshot_time: Timestamp,
+    /// As in [`Attachment::resolved_keys`]: those that it has read, and those that no attachment has yet.
+    pub logged_keys: Vec<(u64, String)>,
+    pub unsaved_keys: Vec<(u64, String)>,
     arrival_count: u64,
     /// Above the keys that the sessions have drawn for shared rows.
     sequence_offset: u64,
@@ -37,12 +48,44 @@ impl DifferenceQueue {
         if matches!(&dated.difference, RowDifference::Extra(change) if generates_key(change)) {
             self.sequence_offset = self.sequence_offset.max(sequence_offset);
         }
-        self.differences.insert((dated.date.get_time(), self.arrival_count), dated);
+        let is_resolved =
+            dated.references.is_empty() && !may_be_backfilled(&dated, self.snapshot_time);
+        let key = self.create_key(&dated);
+        if is_resolved { &mut self.differences } else { &mut self.unresolved }.insert(key, dated);
+    }
+
+    fn create_key(&mut self, dated: &DatedDifference) -> QueueKey {
         self.arrival_count += 1;
+        (dated.date.get_time(), self.arrival_count)
+    }
+
+    pub fn has_unresolved(&self, time: Timestamp) -> bool {
+        self.unresolved.first_key_value().is_some_and(|(key, _)| key.0 <= time)
+    }
+
+    /// Returns copies of all differences through `time` and their keys, unless all of those are resolved.
+    pub fn begin_resolution(&self, time: Timestamp) -> (Vec<QueueKey>, Vec<DatedDifference>) {
+        let maps =
+            [&self.differences, &self.unresolved].into_iter().filter(|_| self.has_unresolved(time));
+        let entries = BTreeMap::from_iter(maps.flat_map(|map| map.range(..=(time, u64::MAX))));
+        entries.into_iter().map(|(&key, dated)| (key, dated.clone())).unzip()
+    }
+
+    /// Takes the result of [`Self::begin_resolution`], whose `differences` are resolved and may have grown.
+    pub fn end_resolution(&mut self, keys: Vec<QueueKey>, differences: Vec<DatedDifference>) {
+        let mut keys = keys.into_iter();
+        for dated in differences {
+            let key = match keys.next() {
+                Some(key) => self.unresolved.remove(&key).map(|_| key),
+                None => Some(self.create_key(&dated)),
+            };
+            self.differences.extend(key.map(|key| (key, dated)));
+        }
     }
 
     /// Adds the shared differences of an `attachment` in the log.
     pub fn add_attachment(&mut self, attachment: Attachment) {
+        self.logged_keys.extend(attachment.resolved_keys);
         for dated in attachment.differences {
             if dated.is_shared && dated.origin.wrapping_sub(self.first_origin) >= ORIGIN_COUNT {
                 self.add_difference(dated, attachment.sequence_offset);
@@ -73,12 +116,14 @@ impl Default for PartitionDifferences {
 }
 
 impl PartitionDifferences {
-    /// Returns the queue of an engine that starts.
-    pub(in crate::engine) fn create_queue(&mut self) -> Rc<RefCell<DifferenceQueue>> {
+    /// Returns the queue of an engine that starts on the generation of `snapshot_time`.
+    pub(in crate::engine) fn create_queue(
+        &mut self,
+        snapshot_time: Timestamp,
+    ) -> Rc<RefCell<DifferenceQueue>> {
         let first_origin = self.uncommitted.front().map_or(self.next_origin, |it| it.1.origin);
-        let (differences, arrival_count, sequence_offset) = Default::default();
         let mut queue =
-            DifferenceQueue { differences, arrival_count, sequence_offset, first_origin };
+            DifferenceQueue { snapshot_time, first_origin, ..DifferenceQueue::default() };
         self.uncommitted.iter().for_each(|it| queue.add_difference(it.1.clone(), it.2));
         let queue = Rc::new(RefCell::new(queue));
         self.queues.retain(|queue| queue.strong_count() > 0);

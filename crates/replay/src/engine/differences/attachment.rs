@@ -26,6 +26,8 @@ pub(crate) struct Attachment {
     /// The end of a request in whose window the change log has stopped, and for each side how many of its transactions
     /// that log has.
     pub partial_requests: Vec<(Timestamp, [usize; 2])>,
+    /// Production's keys for some references of earlier differences, by the IDs of those.
+    pub resolved_keys: Vec<(u64, String)>,
 }
 
 #[derive(Deserialize)]
@@ -58,6 +60,7 @@ impl Attachment {
     pub fn merge(mut self, later: Self) -> Self {
         self.differences.extend(later.differences);
         self.diverged_tables.extend(later.diverged_tables);
+        self.resolved_keys.extend(later.resolved_keys);
         self.partial_requests.extend(later.partial_requests);
         self.sequence_offset = self.sequence_offset.max(later.sequence_offset);
         self.is_incomplete |= later.is_incomplete;

@@ -277,6 +277,7 @@ impl Engine {
         check: &mut DeferredCheck,
     ) -> Result<(), ReplayError> {
         let (comparator, view) = (&self.context.comparator, check.view.clone());
+        self.resolve_shared_differences().await?;
         let mut rows =
             LoadedRows::select(self, subject, &check.session.borrow(), Selection::Related);
         rows.keep_rows_of(&check.rows, &self.shared_rows.borrow());

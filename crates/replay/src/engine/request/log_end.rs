@@ -119,7 +119,9 @@ impl RequestReplay<'_> {
     ) {
         let list_updates = |side| {
             let rows = effects.list_rows(&outcome.execution.round, side);
-            rows.filter(|row| row.operation != RowOperation::Insert && !session.has_inserted(row))
+            rows.filter(move |row| {
+                row.operation != RowOperation::Insert && !session.has_inserted(side, row)
+            })
         };
         let parts = Vec::from_iter(list_updates(Side::Control).filter_map(get_shared_part));
         if parts.is_empty() {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use foldhash::HashSet;
 use shadowtee_capture::{RowChange, RowOperation, TableSchema};
 use shadowtee_state::{ChangeHistory, State};
+use shadowtee_verdict::Side;
 
 use super::{Outcome, RequestReplay};
 use crate::engine::patch::{get_row_values, has_key, identify_table};
@@ -62,7 +63,7 @@ impl RequestReplay<'_> {
                 history.find_state(subject.get_start() - CLOCK_MARGIN)..history.find_state(end);
             let rows = outcome.execution.round.control.list_rows();
             rows.filter(|row| is_visible(history, row)).any(|row| {
-                let keys = (!session.has_inserted(row)).then_some(&[][..]);
+                let keys = (!session.has_inserted(Side::Control, row)).then_some(&[][..]);
                 !has_logged_change(history, (row, keys), indexes.clone(), |_| true)
             })
         })

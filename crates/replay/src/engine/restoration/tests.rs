@@ -157,7 +157,8 @@ impl ModelEngine {
     /// It has the states from `time` on.
     fn start(time: Timestamp, partition: Rc<RefCell<PartitionDifferences>>) -> Self {
         let history = ChangeHistory::new(time, Some(&ChangeLogDescription::default()));
-        let (mut shared, queue) = (SharedRows::default(), partition.borrow_mut().create_queue());
+        let (mut shared, queue) =
+            (SharedRows::default(), partition.borrow_mut().create_queue(Timestamp(0)));
         shared.has_imported_log = true;
         Self { history, shared, is_stopped: false, attachment_count: 0, partition, queue }
     }

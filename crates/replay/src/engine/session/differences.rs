@@ -12,6 +12,7 @@ use shadowtee_state::ChangeHistory;
 use shadowtee_verdict::Side;
 
 use super::MAX_ROW_COUNT;
+use crate::engine::differences::references::References;
 use crate::engine::differences::{
     Attachment, DatedDifference, generates_key, is_expressible, place_differences,
 };
@@ -33,6 +34,10 @@ pub(in crate::engine) struct SessionDifferences {
     pub log_end: Option<Timestamp>,
     /// As in [`Attachment::partial_requests`].
     pub partial_requests: HashMap<Timestamp, [usize; 2]>,
+    /// The rows that it has inserted after `log_end`.
+    pub insertions: References,
+    /// As in [`Attachment::resolved_keys`], until they are in the log.
+    pub unsaved_keys: Vec<(u64, String)>,
     /// Those that are not in the log yet, each with the end of its request.
     unsaved: Vec<(Timestamp, DatedDifference)>,
     /// The end of the first request whose verdict has an attachment. Each further verdict has one too.
@@ -176,10 +181,11 @@ impl SessionDifferences {
         }
         let differences = self.unsaved.extract_if(.., |entry| entry.0 <= time);
         let differences = differences.map(|entry| entry.1).collect();
-        self.stored_from.is_some_and(|first| first <= time).then_some(Attachment {
+        self.stored_from.is_some_and(|first| first <= time).then(|| Attachment {
             differences,
             is_incomplete: self.is_incomplete,
             partial_requests,
+            resolved_keys: std::mem::take(&mut self.unsaved_keys),
             ..Attachment::default()
         })
     }
