@@ -49,7 +49,8 @@ pub(super) struct DatedDifference {
     pub is_keyed: bool,
     /// Identifies a shared difference to the partition that has made it.
     pub origin: u64,
-    /// The shared row that the first private difference of a row continues.
+    /// The fold that it continues, in place of the row's earlier differences: the shared row for a row's first private
+    /// difference, and those that a checkpoint has compacted.
     pub base: Option<RowPatch>,
     /// The values in `difference` that another engine must look up.
     pub references: Vec<RowReference>,
@@ -97,7 +98,7 @@ impl Date {
     }
 
     /// Orders the dates as production's commits are ordered, whatever the errors of the clocks.
-    fn get_commit_order(self) -> (Timestamp, Timestamp) {
+    pub fn get_commit_order(self) -> (Timestamp, Timestamp) {
         match self {
             Self::Commit(timestamp) => (timestamp, Timestamp::default()),
             Self::Request { state, response } => (state, response),

@@ -14,12 +14,13 @@ use shadowtee_verdict::Side;
 
 use super::differences::{generates_key, is_expressible};
 use super::patch::{
-    Patch, Position, RowId, TableId, get_change, get_row_values, identify_row, identify_table,
+    Patch, Position, RowId, RowPatch, TableId, get_change, get_row_values, identify_row,
+    identify_table,
 };
 use super::words::{list_request_texts, list_texts};
 
 /// A table with more rows loses the older half.
-const MAX_TABLE_ROW_COUNT: usize = 1 << 15;
+pub(super) const MAX_TABLE_ROW_COUNT: usize = 1 << 15;
 /// A table with this many rows is loaded whole.
 const SMALL_TABLE_ROW_COUNT: usize = 16;
 /// The most rows of one table that an execution gets for their keys, and for each key.
@@ -166,6 +167,11 @@ impl SharedRows {
             true => self.is_incomplete = true,
             false => _ = self.add_difference(Side::Candidate, position, difference),
         }
+    }
+
+    /// Replaces the candidate's differences of the row of `change` with their fold `base`.
+    pub fn import_base(&mut self, change: &RowChange, base: RowPatch) {
+        self.patches[Side::Candidate as usize].set_row(identify_row(change), base);
     }
 
     pub fn has_table(&self, table: TableId) -> bool {

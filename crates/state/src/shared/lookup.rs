@@ -26,7 +26,7 @@ impl SharedServer {
             .await?;
         client.batch_execute(STATEMENT_TIMEOUT).await.describe_sql("configure a lookup")?;
         match lookup
-            .find_rows(&client, catalog.prefix.strip_from(lookup.table).unwrap_or_default())
+            .find_rows(&client, &lookup.table.schema[catalog.prefix.0.len()..])
             .await
         {
             Ok(found) => Ok(found),

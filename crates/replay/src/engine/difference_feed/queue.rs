@@ -4,11 +4,12 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::{Rc, Weak};
 
-use shadowtee_capture::Timestamp;
+use shadowtee_capture::{CaptureId, Timestamp};
 use shadowtee_diff::RowDifference;
 use shadowtee_state::ChangeHistory;
 
 use crate::engine::differences::{Attachment, DatedDifference, generates_key, place_differences};
+use crate::engine::patch::get_change;
 use crate::engine::restoration::may_be_backfilled;
 use crate::engine::shared_rows::SharedRows;
 
@@ -23,6 +24,10 @@ pub(in crate::engine) struct DifferenceQueue {
     differences: BTreeMap<QueueKey, DatedDifference>,
     /// Those that must first be adapted to the engine's rows.
     unresolved: BTreeMap<QueueKey, DatedDifference>,
+    /// That of the checkpoint that it began with.
+    checkpoint_time: Option<Timestamp>,
+    /// Whether that has lost differences.
+    is_incomplete: bool,
     /// That of the engine's generation.
     snapshot_time: Timestamp,
     /// As in [`Attachment::resolved_keys`]: those that it has read, and those that no attachment has yet.
@@ -41,6 +46,9 @@ pub(crate) struct PartitionDifferences {
     /// For an engine that starts. Each has the end of its request, and its session's sequence offset.
     uncommitted: VecDeque<(Timestamp, DatedDifference, u64)>,
     next_origin: u64,
+    pub committed_through: Timestamp,
+    /// The attachment that the next commit is to have.
+    pub checkpoint: Option<(CaptureId, Vec<u8>)>,
 }
 
 impl DifferenceQueue {
@@ -87,9 +95,27 @@ impl DifferenceQueue {
     pub fn add_attachment(&mut self, attachment: Attachment) {
         self.logged_keys.extend(attachment.resolved_keys);
         for dated in attachment.differences {
-            if dated.is_shared && dated.origin.wrapping_sub(self.first_origin) >= ORIGIN_COUNT {
+            let is_own = dated.origin.wrapping_sub(self.first_origin) < ORIGIN_COUNT;
+            if dated.is_shared && !is_own && Some(dated.date.get_time()) > self.checkpoint_time {
                 self.add_difference(dated, attachment.sequence_offset);
             }
+        }
+    }
+
+    /// Call it before [`Self::add_attachment`].
+    pub fn add_checkpoint(&mut self, checkpoint: Attachment) {
+        (self.checkpoint_time, self.is_incomplete) =
+            (checkpoint.checkpoint_time, checkpoint.is_incomplete);
+        self.remove_differences(|time| Some(time) <= checkpoint.checkpoint_time);
+        self.logged_keys.extend(checkpoint.resolved_keys);
+        for dated in checkpoint.differences {
+            self.add_difference(dated, checkpoint.sequence_offset);
+        }
+    }
+
+    fn remove_differences(&mut self, is_removed: impl Fn(Timestamp) -> bool) {
+        for map in [&mut self.differences, &mut self.unresolved] {
+            map.retain(|key, _| !is_removed(key.0));
         }
     }
 
@@ -103,15 +129,23 @@ impl DifferenceQueue {
         let range = ..=(time.min(history.complete_through()), u64::MAX);
         let differences = self.differences.extract_if(range, |_, _| true).map(|entry| entry.1);
         for (position, dated) in place_differences(history, differences.collect()) {
+            if let Some(base) = dated.base {
+                shared.import_base(get_change(&dated.difference), base);
+            }
             shared.import_difference(position, &dated.difference);
         }
+        if history.has_ended() {
+            self.remove_differences(|time| time > history.complete_through());
+        }
+        shared.is_incomplete |= self.is_incomplete;
         shared.sequence_offset = shared.sequence_offset.max(self.sequence_offset);
     }
 }
 
 impl Default for PartitionDifferences {
     fn default() -> Self {
-        Self { queues: Vec::new(), uncommitted: VecDeque::new(), next_origin: rand::random() }
+        let (queues, uncommitted, committed_through, checkpoint) = Default::default();
+        Self { queues, uncommitted, next_origin: rand::random(), committed_through, checkpoint }
     }
 }
 
@@ -150,6 +184,7 @@ impl PartitionDifferences {
 
     /// Takes account of a commit of the partition's verdicts through `cursor`.
     pub fn remove_committed(&mut self, cursor: Timestamp) {
+        self.committed_through = cursor;
         while self.uncommitted.pop_front_if(|entry| entry.0 <= cursor).is_some() {}
     }
 }

@@ -28,6 +28,8 @@ pub(crate) struct Attachment {
     pub partial_requests: Vec<(Timestamp, [usize; 2])>,
     /// Production's keys for some references of earlier differences, by the IDs of those.
     pub resolved_keys: Vec<(u64, String)>,
+    /// Present if it belongs to no request, and has all of the run's shared differences through this time.
+    pub checkpoint_time: Option<Timestamp>,
 }
 
 #[derive(Deserialize)]
@@ -114,5 +116,29 @@ impl Attachment {
 
     pub(super) fn create_incomplete() -> Self {
         Self { is_incomplete: true, ..Self::default() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::engine::fixtures::create_change;
+
+    /// An attachment of version 1, with the insert of `create_change("", "1 0 new")`.
+    const VERSION_1: &[u8] = b"\x01\x01\x00\x07\x01\x06public\x05items\x03\x02id\x07integer\x01\x00\x00\
+        \x05stock\x07integer\x00\x00\x00\x06status\x04text\x00\x00\x00\
+        \x00\x00\x03\x01\x011\x01\x010\x01\x03new\x01\x01\x09\x05\x00\x00";
+
+    #[test]
+    fn version_1_is_read_and_written_again_as_the_current_one() {
+        let old = Attachment::deserialize_bytes(VERSION_1).unwrap();
+        let bytes = old.clone().serialize_within(MAX_ATTACHMENT_BYTES);
+        assert_eq!(bytes[0], FORMAT_VERSION);
+        for attachment in [old, Attachment::deserialize_bytes(&bytes).unwrap()] {
+            let [dated] = &attachment.differences[..] else { panic!("expected one difference") };
+            assert_eq!(dated.difference, RowDifference::Extra(create_change("", "1 0 new")));
+            assert_eq!((dated.date.get_time(), dated.is_shared, dated.origin), (Timestamp(7), true, 9));
+            assert_eq!((attachment.sequence_offset, attachment.is_incomplete), (5, false));
+        }
     }
 }

@@ -20,6 +20,7 @@ use crate::engine::patch::{
     RowId, TableId, get_change, get_row_values, identify_row, identify_table,
 };
 use crate::engine::production::ProductionState;
+use crate::routes::hash_value;
 
 /// How many stored rows are considered for a reference, besides one for each that is looked up with it.
 const MAX_CANDIDATE_COUNT: usize = 256;
@@ -286,6 +287,8 @@ impl Resolver {
                 row.1 = change.clone();
             }
         }
+        // Two sessions can draw the same key.
+        let rows = HashMap::from_iter(rows.into_iter().map(|(id, row)| (hash_value((id, row.0.date.get_time())), row)));
         let mut references = Vec::new();
         for (&id, (_, RowChange { table, new_values, .. })) in &rows {
             let (key, is_selected) =

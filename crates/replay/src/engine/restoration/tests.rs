@@ -15,7 +15,7 @@ use shadowtee_state::{Assignment, ChangeHistory, PatchOperation};
 use shadowtee_verdict::Side;
 
 use crate::engine::SessionMemory;
-use crate::engine::difference_feed::{DifferenceQueue, PartitionDifferences};
+use crate::engine::difference_feed::{DifferenceQueue, PartitionDifferences, compact_attachment};
 use crate::engine::differences::{Attachment, Date, DatedDifference, get_position_after};
 use crate::engine::fixtures::{create_change, create_table};
 use crate::engine::patch::{Position, get_change, identify_row};
@@ -54,6 +54,7 @@ struct ModelEngine {
 struct ModelRun {
     requests: Vec<Request>,
     attachments: Vec<(usize, Attachment)>,
+    checkpoint: Attachment,
     engines: Vec<ModelEngine>,
     /// Each with the index of its engine. It is absent until its next request restores it.
     sessions: Vec<(usize, Option<SessionMemory>)>,
@@ -196,11 +197,30 @@ impl ModelRun {
     fn new() -> Self {
         let engines = vec![ModelEngine::start(Timestamp(0), Rc::default())];
         let sessions = vec![(0, Some(SessionMemory::default())); SESSION_COUNT];
-        Self { requests: Vec::new(), attachments: Vec::new(), engines, sessions }
+        Self {
+            requests: Vec::new(),
+            attachments: Vec::new(),
+            checkpoint: Attachment::default(),
+            engines,
+            sessions,
+        }
     }
 
     fn is_stopped(&self) -> bool {
         self.sessions.iter().any(|session| self.engines[session.0].is_stopped)
+    }
+
+    fn advance_checkpoint(&mut self, time: Timestamp) {
+        let previous_time = self.checkpoint.checkpoint_time;
+        let differences =
+            self.attachments.iter().flat_map(|it| &it.1.differences).filter(|dated| {
+                dated.is_shared
+                    && Some(dated.date.get_time()) > previous_time
+                    && dated.date.get_time() <= time
+            });
+        self.checkpoint.differences.extend(differences.cloned());
+        self.checkpoint.checkpoint_time = previous_time.max(Some(time));
+        compact_attachment(&mut self.checkpoint);
     }
 
     /// A failover moves all sessions of an engine. A division or a new generation moves some, and the engine continues.
@@ -224,6 +244,10 @@ impl ModelRun {
             Vec::from_iter(self.requests.iter().filter(|it| it.time <= through).cloned());
         engine.read_change_log(&requests, through);
         engine.is_stopped = is_stopped;
+        self.advance_checkpoint(through - RETENTION);
+        if self.checkpoint.checkpoint_time <= Some(through - RETENTION) {
+            engine.queue.borrow_mut().add_checkpoint(self.checkpoint.clone());
+        }
         for session in self.sessions.iter_mut().filter(|it| it.0 == index) {
             if kind == 0 || random.random_bool(0.6) {
                 *session = (self.engines.len(), None);
