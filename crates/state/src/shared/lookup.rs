@@ -25,10 +25,7 @@ impl SharedServer {
             .connect_as_admin(catalog.admin_config.get_dbname().unwrap_or_default())
             .await?;
         client.batch_execute(STATEMENT_TIMEOUT).await.describe_sql("configure a lookup")?;
-        match lookup
-            .find_rows(&client, &lookup.table.schema[catalog.prefix.0.len()..])
-            .await
-        {
+        match lookup.find_rows(&client, &lookup.table.schema[catalog.prefix.0.len()..]).await {
             Ok(found) => Ok(found),
             Err(StatementError::Sql(error)) if error.is_closed() => {
                 Err(StatementError::Sql(error).into())

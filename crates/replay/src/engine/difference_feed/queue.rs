@@ -10,6 +10,7 @@ use shadowtee_state::ChangeHistory;
 
 use crate::engine::differences::{Attachment, DatedDifference, generates_key, place_differences};
 use crate::engine::patch::get_change;
+use crate::engine::production::include_last_transaction;
 use crate::engine::restoration::may_be_backfilled;
 use crate::engine::shared_rows::SharedRows;
 
@@ -126,7 +127,8 @@ impl DifferenceQueue {
         history: &ChangeHistory,
         time: Timestamp,
     ) {
-        let range = ..=(time.min(history.complete_through()), u64::MAX);
+        let last_time = include_last_transaction(history.complete_through());
+        let range = ..=(time.min(last_time), u64::MAX);
         let differences = self.differences.extract_if(range, |_, _| true).map(|entry| entry.1);
         for (position, dated) in place_differences(history, differences.collect()) {
             if let Some(base) = dated.base {
@@ -135,7 +137,7 @@ impl DifferenceQueue {
             shared.import_difference(position, &dated.difference);
         }
         if history.has_ended() {
-            self.remove_differences(|time| time > history.complete_through());
+            self.remove_differences(|time| time > last_time);
         }
         shared.is_incomplete |= self.is_incomplete;
         shared.sequence_offset = shared.sequence_offset.max(self.sequence_offset);

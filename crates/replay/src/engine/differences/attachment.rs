@@ -125,7 +125,8 @@ mod tests {
     use crate::engine::fixtures::create_change;
 
     /// An attachment of version 1, with the insert of `create_change("", "1 0 new")`.
-    const VERSION_1: &[u8] = b"\x01\x01\x00\x07\x01\x06public\x05items\x03\x02id\x07integer\x01\x00\x00\
+    const VERSION_1: &[u8] =
+        b"\x01\x01\x00\x07\x01\x06public\x05items\x03\x02id\x07integer\x01\x00\x00\
         \x05stock\x07integer\x00\x00\x00\x06status\x04text\x00\x00\x00\
         \x00\x00\x03\x01\x011\x01\x010\x01\x03new\x01\x01\x09\x05\x00\x00";
 
@@ -137,7 +138,10 @@ mod tests {
         for attachment in [old, Attachment::deserialize_bytes(&bytes).unwrap()] {
             let [dated] = &attachment.differences[..] else { panic!("expected one difference") };
             assert_eq!(dated.difference, RowDifference::Extra(create_change("", "1 0 new")));
-            assert_eq!((dated.date.get_time(), dated.is_shared, dated.origin), (Timestamp(7), true, 9));
+            assert_eq!(
+                (dated.date.get_time(), dated.is_shared, dated.origin),
+                (Timestamp(7), true, 9)
+            );
             assert_eq!((attachment.sequence_offset, attachment.is_incomplete), (5, false));
         }
     }

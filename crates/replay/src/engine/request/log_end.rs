@@ -7,6 +7,7 @@ use std::cell::RefCell;
 
 use shadowtee_capture::{RowChange, RowOperation};
 use shadowtee_diff::{EffectSelection, RowDifference};
+use shadowtee_state::State;
 use shadowtee_verdict::Side;
 
 use super::{Outcome, RequestReplay};
@@ -50,7 +51,10 @@ impl RequestReplay<'_> {
                 .take_while(|&it| self.has_states && !outcome.execution.is_late_effect(side, it))
                 .count()
         };
-        let last_paired = outcome.counterparts.pairs.iter().map(|pair| pair.0).max();
+        // A stalled log may have continued meanwhile.
+        let last_state = self.engine.production.limit_state(State::MAX, self.log_end);
+        let last_paired =
+            outcome.counterparts.pairs.iter().filter(|it| it.1 < last_state).map(|it| it.0).max();
         let indexes = outcome.list_transactions(Side::Control);
         let paired_count = indexes.partition_point(|&index| Some(index) <= last_paired);
         let control_count = paired_count.max(count_prompt(Side::Control));

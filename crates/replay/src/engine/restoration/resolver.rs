@@ -288,7 +288,9 @@ impl Resolver {
             }
         }
         // Two sessions can draw the same key.
-        let rows = HashMap::from_iter(rows.into_iter().map(|(id, row)| (hash_value((id, row.0.date.get_time())), row)));
+        let rows = HashMap::from_iter(
+            rows.into_iter().map(|(id, row)| (hash_value((id, row.0.date.get_time())), row)),
+        );
         let mut references = Vec::new();
         for (&id, (_, RowChange { table, new_values, .. })) in &rows {
             let (key, is_selected) =

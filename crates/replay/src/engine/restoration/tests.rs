@@ -19,7 +19,7 @@ use crate::engine::difference_feed::{DifferenceQueue, PartitionDifferences, comp
 use crate::engine::differences::{Attachment, Date, DatedDifference, get_position_after};
 use crate::engine::fixtures::{create_change, create_table};
 use crate::engine::patch::{Position, get_change, identify_row};
-use crate::engine::production::RETENTION;
+use crate::engine::production::{RETENTION, include_last_transaction};
 use crate::engine::shared_rows::SharedRows;
 
 const SESSION_COUNT: usize = 3;
@@ -165,7 +165,7 @@ impl ModelEngine {
     }
 
     fn get_log_end(&self) -> Option<Timestamp> {
-        self.is_stopped.then(|| self.history.complete_through())
+        self.is_stopped.then(|| include_last_transaction(self.history.complete_through()))
     }
 
     fn read_change_log(&mut self, requests: &[Request], time: Timestamp) {
@@ -318,7 +318,7 @@ impl ModelRun {
         }
         if engine.is_stopped {
             add_writes(memory, engine, request);
-            date = Date::for_unlogged_write(engine.history.complete_through(), interval);
+            date = Date::for_unlogged_write(engine.get_log_end().unwrap(), interval);
         }
         let differences = request.create_difference().into_iter();
         let differences =
