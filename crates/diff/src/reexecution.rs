@@ -3,7 +3,7 @@
 mod rare_paths;
 mod replaced;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use shadowtee_capture::RowChange;
@@ -61,6 +61,8 @@ pub struct Reexecution {
     measuring: Measuring,
     /// As in [`Conditions`].
     shown_fields: Vec<String>,
+    /// Those in which the sides have had unequal inputs.
+    ignored_fields: BTreeSet<String>,
     control_changes: ControlChanges,
     replaced_executions: Vec<ReplacedExecution>,
     replaced_results: Vec<RoundResult>,
@@ -89,6 +91,7 @@ impl Reexecution {
             caveats,
             measuring,
             shown_fields: Vec::new(),
+            ignored_fields: BTreeSet::new(),
             control_changes: ControlChanges::default(),
             replaced_executions: Vec::new(),
             replaced_results: Vec::new(),
@@ -225,7 +228,7 @@ impl Reexecution {
             }
         }
         scope.notes.take();
-        let result = round.assess(&scope);
+        let result = self.assess_round(&scope, &round);
         if is_repeated_exactly && !self.is_reproduced() && result.is_control_usable {
             scope.learn_digests(&round, &result.reference);
         }
@@ -241,6 +244,23 @@ impl Reexecution {
         scope.count_choices(&result);
         self.rounds.push(round);
         self.results.push(result);
+        self.update_decision(comparator);
+    }
+
+    fn assess_round(&self, scope: &Scope, round: &Round) -> RoundResult {
+        let mut result = round.assess(scope);
+        result.candidate.retain(|found| !self.ignored_fields.contains(&found.field));
+        result
+    }
+
+    /// Omits the candidate's deviations in `fields` from all rounds, because the sides have unequal inputs there, and
+    /// are equal on equal ones.
+    pub fn ignore_fields(&mut self, comparator: &Comparator, fields: BTreeSet<String>) {
+        self.shown_fields.retain(|field| !fields.contains(field));
+        self.ignored_fields = fields;
+        let timestamp = self.rounds[0].production.capture.header.timestamp;
+        let scope = Scope::new(&comparator.settings, &self.route, timestamp);
+        self.results = self.rounds.iter().map(|round| self.assess_round(&scope, round)).collect();
         self.update_decision(comparator);
     }
 
@@ -327,7 +347,8 @@ impl Reexecution {
         if std::mem::replace(&mut self.profile_version, profile_version) != profile_version {
             // A reused value shows only once all rounds have been seen.
             for _ in 0..2 {
-                self.results = self.rounds.iter().map(|round| round.assess(&scope)).collect();
+                self.results =
+                    self.rounds.iter().map(|round| self.assess_round(&scope, round)).collect();
             }
             self.replaced_results =
                 self.replaced_executions.iter().map(|it| it.assess(&scope)).collect();
@@ -576,8 +597,7 @@ impl Reexecution {
     pub fn record_failure(&self, comparator: &Comparator) {
         if let Decision::Unreproduced(index) = self.decision {
             let deviations = self.results[index].reference.iter();
-            let fields: std::collections::BTreeSet<_> =
-                deviations.map(|found| &found.field).collect();
+            let fields: BTreeSet<_> = deviations.map(|found| &found.field).collect();
             let mut profile = comparator.settings.profile.write();
             fields.into_iter().for_each(|field| profile.record_failure(&self.route, field));
         }
@@ -661,7 +681,7 @@ impl std::fmt::Display for Reexecution {
             let [reference, candidate] = [&result.reference, &result.candidate].map(|deviations| {
                 let fields =
                     deviations.iter().map(|found| format!("{} {}", found.field, found.kind));
-                fields.collect::<std::collections::BTreeSet<_>>()
+                fields.collect::<BTreeSet<_>>()
             });
             write!(formatter, " {reference:?}/{candidate:?}")?;
         }

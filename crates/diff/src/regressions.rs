@@ -47,13 +47,28 @@ impl Comparator {
             && !self.differ_only_by_chance([round, earlier])
     }
 
-    /// Returns in how many places the candidate differs from the control in `round`, except for known noise
-    /// and what a rule accepts.
+    /// Whether a side's time `actual` is not within `clock_tolerance` of production's `expected` in `round`. Without a
+    /// virtual clock, that says nothing.
+    pub fn is_other_time(&self, round: &Round, expected: &str, actual: &str) -> bool {
+        let scope = Scope::new(&self.settings, "", round.production.capture.header.timestamp);
+        self.settings.has_virtual_clock && scope.compare_times(expected, actual) == Some(false)
+    }
+
+    /// Returns the length of [`Self::list_regressions`].
     pub fn count_regressions(&self, round: &Round) -> usize {
+        self.list_regressions(round).len()
+    }
+
+    /// Returns the field of each value in which the candidate differs from the control in `round`, except for known
+    /// noise and what a rule accepts.
+    pub fn list_regressions(&self, round: &Round) -> Vec<String> {
         let capture = &round.production.capture;
         let route = format_route(capture);
         let scope = Scope::new(&self.settings, &route, capture.header.timestamp);
-        let deviations = round.assess(&scope).candidate;
-        deviations.iter().filter(|found| scope.find_acceptance(found).is_none()).count()
+        let deviations = round.assess(&scope).candidate.into_iter();
+        deviations
+            .filter(|found| scope.find_acceptance(found).is_none())
+            .map(|it| it.field)
+            .collect()
     }
 }

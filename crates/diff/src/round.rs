@@ -1,6 +1,6 @@
 //! One execution of a request alone on both sides, and its three comparisons.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shadowtee_capture::{RowChange, RowOperation};
@@ -138,8 +138,8 @@ pub(crate) struct RoundResult {
 /// How the control's transaction relates to one of production's.
 #[derive(Debug)]
 pub struct RowAgreement {
-    /// The number of written values that are not production's.
-    pub difference_count: usize,
+    /// The field of each written value that is not production's.
+    pub differing_fields: Vec<String>,
     /// The keys of inserted rows, as production and the control have them.
     pub keys: Vec<(String, String)>,
 }
@@ -438,6 +438,20 @@ impl Comparator {
         })
     }
 
+    /// Returns a hash of the control's values for each field in which it differs from production in `round`.
+    pub fn hash_unreproduced_fields(&self, round: &Round) -> BTreeMap<String, u64> {
+        self.use_scope(round, |scope| {
+            let mut findings = round.compare_with_production(scope, Side::Control);
+            scope.remove_production_noise(&mut findings);
+            let mut hashes = BTreeMap::<_, u64>::new();
+            for Deviation { field, actual, .. } in findings.deviations {
+                let hash = hashes.entry(field).or_default();
+                *hash = hash.wrapping_add(actual.map_or(1, |value| value.hash));
+            }
+            hashes
+        })
+    }
+
     /// Compares a transaction of the control in `round` with one of production's. Returns
     /// `None` if production's lacks one of its rows.
     pub fn compare_with_logged_rows<'r>(
@@ -455,8 +469,8 @@ impl Comparator {
             let mut findings = pair.findings;
             scope.remove_production_noise(&mut findings);
             let is_whole_row = |deviation: &Deviation| deviation.field.contains(' ');
-            (!findings.deviations.iter().any(is_whole_row)).then_some(RowAgreement {
-                difference_count: findings.deviations.len(),
+            (!findings.deviations.iter().any(is_whole_row)).then(|| RowAgreement {
+                differing_fields: findings.deviations.into_iter().map(|it| it.field).collect(),
                 keys: findings.new_keys,
             })
         })

@@ -111,6 +111,8 @@ impl Backoff {
 pub(crate) struct RouteHistory {
     /// Trying more than the likeliest states.
     pub wide_searches: Backoff,
+    /// Trying further states although one reproduces production, for each reason to doubt that one.
+    pub doubt_checks: HashMap<u64, Backoff>,
     /// Repeating a request before its search, to find random values.
     pub noise_checks: Backoff,
     /// Repeating a request with a server error on a clock that does not go back.

@@ -87,7 +87,7 @@ fn a_logged_transaction_is_compared_modulo_generated_keys() {
         let (rows, keys) = (round.control.list_rows(), to_keys(known_keys));
         let agreement =
             session.comparator.compare_with_logged_rows(&round, logged.iter(), rows, &keys)?;
-        Some((agreement.difference_count, agreement.keys))
+        Some((agreement.differing_fields.len(), agreement.keys))
     };
     let order_keys = [("7", "1000000001")];
     let (order, line) = (("orders", "", "id=7,total=5"), ("lines", "", "order_id=7,sku=a"));

@@ -4,11 +4,14 @@
 //! service returns the stored response and skips its logic. So the control's transactions must also be
 //! among those that production had yet to commit.
 
+mod claims;
+mod doubts;
+mod support;
 #[cfg(test)]
 mod tests;
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +19,8 @@ use std::time::Duration;
 use shadowtee_capture::{RowChange, RowOperation, TableSchema, Timestamp};
 use shadowtee_state::{ChangeHistory, State};
 
+pub(super) use self::claims::CommitClaims;
+use self::doubts::Doubt;
 use super::patch::{TableId, identify_table};
 
 /// The most attempts for one request.
@@ -26,8 +31,6 @@ const MAX_RANKED_COUNT: usize = 8;
 const MIN_SCORE_RATIO: f32 = 0.5;
 /// The score of a transaction with a value of the request that no other nearby one has.
 const UNIQUE_VALUE_SCORE: f32 = 1.0;
-/// A value identifies a request if fewer nearby transactions than this have it, besides the request's own.
-const MAX_SHARING_COUNT: usize = 4;
 /// A request rarely repeats a transaction that writes this many tables.
 const MIN_UNREPEATED_TABLE_COUNT: usize = 3;
 /// The origin of this many rows of a transaction is looked up.
@@ -53,20 +56,24 @@ pub(super) struct View {
 pub(super) struct CommitMatch {
     /// Production's counterparts, in commit order.
     pub indexes: Vec<State>,
-    /// How many written values are not production's.
-    pub difference_count: usize,
+    /// The field of each written value that is not production's.
+    pub differing_fields: Vec<String>,
     /// Whether one of the request's own transactions has no counterpart.
     pub has_unmatched_write: bool,
 }
 
 /// What the control did on one view.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Attempt {
     pub view: View,
     /// How far the response and the calls are from production's.
     pub distance: usize,
     /// Production's and the control's value wherever they differ.
     pub changed_values: Vec<(String, String)>,
+    /// A hash of the control's values in each field in which they differ.
+    pub unreproduced_fields: BTreeMap<String, u64>,
+    /// The fields in which the candidate differs from the control. They are omitted if that reproduces production.
+    pub regressions: Vec<String>,
     pub commits: CommitMatch,
     pub reads: Reads,
 }
@@ -87,6 +94,8 @@ pub(super) struct SearchRequest<'a> {
     pub clock_error: Duration,
     /// The first state that has the commits of its session's earlier requests.
     pub min_state: State,
+    /// The transactions from `min_state` on that belong to other requests of its session.
+    pub claimed_indexes: Vec<State>,
     pub has_safe_method: bool,
     pub has_succeeded: bool,
     /// The words of the request, the response and the calls.
@@ -100,6 +109,8 @@ pub(super) struct StateSearch {
     oldest: State,
     earliest: State,
     latest: State,
+    claimed_indexes: Vec<State>,
+    has_safe_method: bool,
     /// Whether production's response says that the request may have written.
     may_have_written: bool,
     /// The transactions in flight that share values with the request, likeliest first.
@@ -108,6 +119,14 @@ pub(super) struct StateSearch {
     lower_ranking: Vec<(State, f32)>,
     first_view: View,
     attempts: Vec<Attempt>,
+    /// Those that it pursues.
+    doubts: Vec<Doubt>,
+}
+
+impl View {
+    fn has_rows_of(&self, other: &Self) -> bool {
+        (self.state, self.early_view) == (other.state, other.early_view)
+    }
 }
 
 impl Attempt {
@@ -117,11 +136,11 @@ impl Attempt {
 
     /// Whether the control did what production did. What still differs in the rows just before
     /// production's commit is masked or generated.
-    fn is_reproduced(&self) -> bool {
-        let CommitMatch { indexes, difference_count, has_unmatched_write } = &self.commits;
+    pub fn is_reproduced(&self) -> bool {
+        let CommitMatch { indexes, differing_fields, has_unmatched_write } = &self.commits;
         self.distance == 0
             && !has_unmatched_write
-            && (*difference_count == 0 || indexes.first() == Some(&self.view.state))
+            && (differing_fields.is_empty() || indexes.first() == Some(&self.view.state))
     }
 
     /// Whether the control would do the same on `state`, because no table that it read differs there.
@@ -190,12 +209,15 @@ impl StateSearch {
             true => Vec::new(),
             false => history.rank_transactions(earliest..latest, request.values, usize::MAX),
         };
+        let is_unclaimed = |index: &State| !request.claimed_indexes.contains(index);
+        ranking.retain(|entry| is_unclaimed(&entry.0));
         let lower_ranking = ranking.split_off(ranking.len().min(MAX_RANKED_COUNT));
         let min_score = ranking.first().map_or(0.0, |best| best.1 * MIN_SCORE_RATIO);
         let (mut key_sources, mut first_commit) = (Vec::new(), None);
         let unique_entries = lower_ranking.iter().take_while(|entry| entry.1 >= UNIQUE_VALUE_SCORE);
         for &entry in ranking.iter().chain(unique_entries).filter(|entry| entry.1 >= min_score) {
             let mut commits = list_creations(history, earliest, entry.0);
+            commits.retain(is_unclaimed);
             commits.push(entry.0);
             first_commit = commits.iter().copied().chain(first_commit).min();
             // A service may cache a wrong key, which would mislead all of the session's later requests.
@@ -216,11 +238,14 @@ impl StateSearch {
             oldest: history.find_state(start - error - MAX_VISIBILITY_DELAY).max(min_state),
             earliest,
             latest,
+            claimed_indexes: request.claimed_indexes.clone(),
+            has_safe_method: request.has_safe_method,
             may_have_written,
             ranking,
             lower_ranking,
             first_view: View::default(),
             attempts: Vec::new(),
+            doubts: Vec::new(),
         };
         search.first_view = search.create_view(history, state, &key_sources);
         search
@@ -236,6 +261,7 @@ impl StateSearch {
     }
 
     fn create_view(&self, history: &ChangeHistory, state: State, key_sources: &[State]) -> View {
+        let state = history.find_parts(state).start;
         // The clock is never behind a row that the request sees.
         let newest = state.checked_sub(1).and_then(|index| history.get_transaction(index));
         let time = newest.map_or(self.interval.start, |transaction| transaction.timestamp);
@@ -258,12 +284,12 @@ impl StateSearch {
     /// A lesser rank is better. A transaction that is only similar to the control's, and shares no value
     /// with the request, is probably another's.
     fn rank_attempt(&self, attempt: &Attempt) -> (usize, u8, bool, Reverse<usize>, usize) {
-        let CommitMatch { indexes, difference_count, has_unmatched_write } = &attempt.commits;
+        let CommitMatch { indexes, differing_fields, has_unmatched_write } = &attempt.commits;
         let is_ranked = self.ranking.iter().any(|entry| indexes.contains(&entry.0));
         let class = match () {
             () if *has_unmatched_write => 3,
             () if indexes.is_empty() => 1,
-            () if *difference_count == 0 || is_ranked => 0,
+            () if differing_fields.is_empty() || is_ranked => 0,
             () => 2,
         };
         // Of two states that reproduce production, the later one has some of the request's commits.
@@ -273,7 +299,7 @@ impl StateSearch {
             class,
             !attempt.is_reproduced(),
             Reverse(commit_count),
-            *difference_count,
+            differing_fields.len(),
         )
     }
 
@@ -293,20 +319,32 @@ impl StateSearch {
         !best.commits.has_unmatched_write && self.find_writing_view(history, best).is_none()
     }
 
-    /// Whether it has ended at [`MAX_ATTEMPT_COUNT`] without production's response and calls.
-    pub fn is_truncated(&self) -> bool {
-        self.attempts.len() >= MAX_ATTEMPT_COUNT && self.get_best().distance > 0
-    }
-
     /// Returns the next view to attempt, or `None` if none can be better than the best so far.
     pub fn propose_view(&self, history: &ChangeHistory) -> Option<View> {
-        let (best, last) = (self.get_best(), self.attempts.last()?);
+        let best = self.get_best();
         if self.attempts.len() >= MAX_ATTEMPT_COUNT {
             return None;
         }
-        if best.is_reproduced() {
-            return self.find_writing_view(history, best);
+        if !best.is_reproduced() {
+            return self.find_untested_view(history, |_| true);
         }
+        self.find_writing_view(history, best)
+            .or_else(|| self.has_doubted_field(best).then(|| self.find_other_state(history))?)
+    }
+
+    /// Returns the likeliest untested view that has other rows than the best attempt's.
+    fn find_other_state(&self, history: &ChangeHistory) -> Option<View> {
+        let best = self.get_best();
+        self.find_untested_view(history, |view| !view.has_rows_of(&best.view))
+    }
+
+    /// Returns the likeliest view that `is_eligible` accepts, and on which the control may differ from every attempt.
+    fn find_untested_view(
+        &self,
+        history: &ChangeHistory,
+        is_eligible: impl Fn(&View) -> bool,
+    ) -> Option<View> {
+        let (best, last) = (self.get_best(), self.attempts.last()?);
         let own_commits = [best, last].into_iter().filter_map(|Attempt { commits, .. }| {
             let state = commits.indexes.first().filter(|&&index| index <= self.latest)?;
             Some(self.create_view(history, *state, &commits.indexes))
@@ -333,51 +371,18 @@ impl StateSearch {
             .chain(list_nearby_states().filter(has_other_rows).map(create_view))
             .chain(self.list_split_views(history, best))
             .chain(list_nearby_states().map(create_view));
-        views.find(|view| !self.is_covered(history, view))
-    }
-
-    /// Returns an untested view before the commits that the state of `best` has, and that may be the request's own. An
-    /// idempotent service skips those, and its other writes still have counterparts.
-    fn find_view_before_skipped_commits(
-        &self,
-        history: &ChangeHistory,
-        best: &Attempt,
-    ) -> Option<View> {
-        let own_indexes = &best.commits.indexes;
-        let min_score = 1.0 / (MAX_SHARING_COUNT + own_indexes.len()) as f32;
-        let is_skipped = |&&(index, score): &&(State, f32)| {
-            // A concurrent request on the same route writes the tables that this one has written once.
-            let may_be_own = |table: &TableId| {
-                let writes =
-                    own_indexes.iter().filter(|&&it| list_tables(history, it).contains(table));
-                best.reads.tables.iter().any(|it| identify_table(it) == *table)
-                    && (score >= UNIQUE_VALUE_SCORE || writes.take(2).count() != 1)
-            };
-            index < best.view.state
-                && score >= min_score
-                && list_tables(history, index).iter().any(may_be_own)
-        };
-        let entries = self.ranking.iter().chain(&self.lower_ranking).filter(is_skipped);
-        let mut indexes = Vec::from_iter(entries.map(|entry| entry.0));
-        let state = *indexes.iter().min()?;
-        indexes.extend(own_indexes);
-        indexes.sort_unstable();
-        let is_untested = self.attempts.iter().all(|attempt| attempt.view.state != state);
-        is_untested.then(|| self.create_view(history, state, &indexes))
+        views.find(|view| is_eligible(view) && !self.is_covered(history, view))
     }
 
     /// If `best` wrote less than production may have, returns a likely view that is untested.
     fn find_writing_view(&self, history: &ChangeHistory, best: &Attempt) -> Option<View> {
-        if !best.is_read_only() {
-            return self.find_view_before_skipped_commits(history, best);
+        if !best.is_read_only() || !self.may_have_written {
+            return self.find_view_before_own_commits(history, best);
         }
         let states = self.list_likely_states(best);
-        let states = states.filter(|_| self.may_have_written);
-        let mut views = states.map(|state| View { state, ..best.view.clone() });
-        let view = views.find(|view| {
-            !self.attempts.iter().any(|attempt| attempt.covers_state(history, view.state))
-        })?;
-        Some(self.create_view(history, view.state, &view.key_sources))
+        let mut views =
+            states.map(|state| self.create_view(history, state, &best.view.key_sources));
+        views.find(|view| !self.attempts.iter().any(|it| it.covers_state(history, view.state)))
     }
 
     fn is_covered(&self, history: &ChangeHistory, view: &View) -> bool {

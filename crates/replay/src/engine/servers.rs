@@ -36,6 +36,8 @@ pub(crate) struct StateServers(Mutex<Vec<Weak<Entry>>>);
 pub(super) struct ServerLease {
     pub server: StateServer,
     pub hold: HistoryHold,
+    /// The time from which `hold` first kept the states.
+    pub held_from: Timestamp,
     entry: Arc<Entry>,
     _branches: OwnedSemaphorePermit,
 }
@@ -48,15 +50,15 @@ impl ServerLease {
 }
 
 impl StateServers {
-    /// Returns a server for `image` that has the states from `time` on, or `None` if that is the image of
-    /// another kind of store. A partition gets a further server if it trails the others, or if they may need all branches.
+    /// Returns a server for `image` that has the states from the first possible of `times` on, or `None` if that is the
+    /// image of another kind of store. A partition gets a further server if it trails the others, or if they may need all branches.
     pub(super) async fn lease_server(
         &self,
         context: &RunContext,
         generation: &Generation,
         image: &Arc<dyn StoreImage>,
         StateSource { is_fixed, is_private }: StateSource,
-        time: Timestamp,
+        times: [Timestamp; 2],
     ) -> Result<Option<ServerLease>, StateError> {
         let Some(database) = (&**image as &dyn Any).downcast_ref::<PostgresqlImage>() else {
             return Ok(None);
@@ -74,9 +76,10 @@ impl StateServers {
             };
             let start = || start_server(context, generation, database, is_fixed);
             let server = entry.server.get_or_try_init(start).await?.0.clone();
-            if let Some(hold) = server.check_health().ok().and_then(|()| server.hold_history(time))
-            {
-                return Ok(Some(ServerLease { server, hold, entry, _branches }));
+            let find_hold =
+                |()| times.into_iter().find_map(|time| Some((server.hold_history(time)?, time)));
+            if let Some((hold, held_from)) = server.check_health().ok().and_then(find_hold) {
+                return Ok(Some(ServerLease { server, hold, held_from, entry, _branches }));
             }
             rejected.push(entry);
         }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use foldhash::{HashMap, HashSet};
 use shadowtee_capture::{CaptureId, RowChange, RowOperation, Timestamp};
 use shadowtee_diff::{Production, SessionIdentifiers};
-use shadowtee_state::{ChangeHistory, PatchOperation, State};
+use shadowtee_state::{ChangeHistory, PatchOperation};
 use shadowtee_verdict::{InconclusiveReason, Side};
 
 use self::differences::SessionDifferences;
@@ -20,6 +20,7 @@ use super::own_identifiers::DerivedValues;
 use super::patch::{Patch, Position, RowId, identify_row};
 use super::pending::PendingRequests;
 use super::pool::Processes;
+use super::search::CommitClaims;
 use super::shared_rows::SharedRows;
 use super::words::list_request_texts;
 use crate::credentials::SignatureChoice;
@@ -68,8 +69,8 @@ pub(crate) struct SessionMemory {
     pub(super) sequence_offset: u64,
     /// How many of its requests have added late writes after it had continued.
     pub(super) revision_count: u64,
-    /// When production answered its last write, and the state after that write's commits.
-    pub(super) last_write: (Timestamp, State),
+    /// Production's transactions that its recent requests have made.
+    pub(super) claims: CommitClaims,
     /// The signatures of those of its refused requests for which the likeliest one was wrong.
     pub(super) signatures: HashMap<CaptureId, SignatureChoice>,
     /// Whether its sides have differed after one waited for a part of an answer that is not recorded.

@@ -19,6 +19,9 @@ use crate::State;
 const MAX_CANDIDATE_COUNT: usize = 512;
 /// An estimate of the index's memory for one value.
 const INDEX_BYTES_PER_VALUE: usize = 32;
+/// The log has split transactions at 1 MiB of unmasked changes, and splits them at 32 MiB now. Such a part is taken to
+/// have at least this estimated size once it is masked.
+const MIN_PART_BYTES: usize = 64 << 10;
 
 /// How much of the change log has been read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,6 +148,23 @@ impl ChangeHistory {
     /// Returns the transaction that leads from the state `index` to the next.
     pub fn get_transaction(&self, index: State) -> Option<&Arc<LoggedTransaction>> {
         self.transactions.get(index.checked_sub(self.first_state)?)
+    }
+
+    /// Whether `state` may be inside a transaction that the log has in parts. No record says so, and different
+    /// transactions can share a timestamp too, but then neither has waited for the other.
+    fn is_partial(&self, state: State) -> bool {
+        let previous = state.checked_sub(1).and_then(|index| self.get_transaction(index));
+        previous.zip(self.get_transaction(state)).is_some_and(|(previous, next)| {
+            previous.timestamp == next.timestamp && estimate_size(previous) >= MIN_PART_BYTES
+        })
+    }
+
+    /// Returns the indexes that may be parts of one transaction with `index`. Production has had the states at both
+    /// ends of the range.
+    pub fn find_parts(&self, index: State) -> Range<State> {
+        let start = (0..=index).rfind(|&state| !self.is_partial(state));
+        let end = (index + 1..).find(|&state| !self.is_partial(state));
+        start.unwrap_or(index)..end.unwrap_or(index + 1)
     }
 
     fn clamp_indexes(&self, indexes: Range<State>) -> Range<State> {

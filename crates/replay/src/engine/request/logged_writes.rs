@@ -10,7 +10,11 @@ use shadowtee_state::{ChangeHistory, State};
 use shadowtee_verdict::Side;
 
 use super::{Outcome, RequestReplay};
-use crate::engine::patch::{get_row_values, has_key, identify_table};
+use crate::ReplayError;
+use crate::engine::Engine;
+use crate::engine::pair::{Execution, PairInput};
+use crate::engine::patch::{get_row_values, has_key, identify_row, identify_table};
+use crate::engine::pool::AllowedHistory;
 use crate::engine::shared_rows::split_words;
 use crate::engine::words::list_texts;
 
@@ -51,14 +55,18 @@ fn list_references(row: &RowChange) -> impl Iterator<Item = &str> {
 impl RequestReplay<'_> {
     /// Whether the control changed a row that production is known to have left alone. Its rows have then led
     /// both sides down another path.
-    pub(super) fn has_write_that_production_lacks(&self, outcome: &Outcome) -> bool {
+    pub(super) async fn has_write_that_production_lacks(
+        &self,
+        outcome: &Outcome,
+    ) -> Result<bool, ReplayError> {
         if self.has_states {
-            return self.has_late_write_that_production_lacks(outcome);
+            let rows = self.list_unlogged_late_rows(outcome);
+            return Ok(!rows.is_empty() && Box::pin(self.has_caused_any(outcome, rows)).await?);
         }
         let (subject, session) = (self.subject, self.session.borrow());
-        let Some(engine) = &subject.following_engine else { return false };
+        let Some(engine) = &subject.following_engine else { return Ok(false) };
         let end = subject.get_end() + engine.context.run.spec.replay.call_window;
-        engine.production.read_history(|history| {
+        Ok(engine.production.read_history(|history| {
             let indexes =
                 history.find_state(subject.get_start() - CLOCK_MARGIN)..history.find_state(end);
             let rows = outcome.execution.round.control.list_rows();
@@ -66,7 +74,7 @@ impl RequestReplay<'_> {
                 let keys = (!session.has_inserted(Side::Control, row)).then_some(&[][..]);
                 !has_logged_change(history, (row, keys), indexes.clone(), |_| true)
             })
-        })
+        }))
     }
 
     /// Whether the request ran on the snapshot's rows, and the control omitted a write that production made for it.
@@ -122,9 +130,11 @@ impl RequestReplay<'_> {
         engine.add_diverged_tables(tables, self.subject.get_end());
     }
 
+    /// Lists the rows that the control has written after a timer, and production has not.
+    ///
     /// A branch keeps its state through the call window, while production's late work saw other writers' commits.
     /// Production may have batched that work, so any further change of the row suffices.
-    fn has_late_write_that_production_lacks(&self, outcome: &Outcome) -> bool {
+    fn list_unlogged_late_rows<'o>(&self, outcome: &'o Outcome) -> Vec<&'o RowChange> {
         let Outcome { view, execution, counterparts, .. } = outcome;
         let effects = &execution.round.control.effects;
         let (prompt, late) = effects.split_at(execution.own_effect_count.min(effects.len()));
@@ -133,30 +143,63 @@ impl RequestReplay<'_> {
                 && counterparts.pairs.iter().all(|it| it.0 != *index)
         };
         let late = (prompt.len()..).zip(late).filter(|it| is_unpaired(&it.0));
-        let late_rows = Vec::from_iter(late.flat_map(|it| it.1.as_rows()));
+        let mut late_rows = Vec::from_iter(late.flat_map(|it| it.1.as_rows()));
         if late_rows.is_empty() {
-            return false;
+            return late_rows;
         }
-        // Any other row may be that of a job which has not been recognized yet.
-        let texts = list_texts(&self.subject.production);
-        let mut own_values = HashSet::from_iter(texts.iter().flat_map(|text| split_words(text)));
-        own_values.extend(prompt.iter().flat_map(|it| it.as_rows()).flat_map(list_references));
         let end = self.subject.get_end() + self.engine.context.run.spec.replay.call_window;
         self.engine.production.read_history(|history| {
             let indexes = view.state..history.find_state(end);
             let is_free = |index| counterparts.pairs.iter().all(|pair| pair.1 != index);
             let mut tables = execution.reads.tables.iter();
             // On equal rows, production's write can only have been later.
-            history.complete_through() >= end
-                && tables.any(|it| history.list_transactions_on(it, indexes.clone()).any(is_free))
-                && late_rows.iter().any(|row| {
-                    let keys = Some(&counterparts.keys[..]);
-                    is_visible(history, row)
-                        && list_references(row).any(|value| own_values.contains(value))
-                        && !has_logged_change(history, (row, keys), indexes.clone(), |index| {
-                            !counterparts.own.indexes.contains(&index)
-                        })
-                })
-        })
+            let has_other_rows = history.complete_through() >= end
+                && tables.any(|it| history.list_transactions_on(it, indexes.clone()).any(is_free));
+            late_rows.retain(|row| {
+                let keys = Some(&counterparts.keys[..]);
+                has_other_rows
+                    && is_visible(history, row)
+                    && !has_logged_change(history, (row, keys), indexes.clone(), |index| {
+                        !counterparts.own.indexes.contains(&index)
+                    })
+            });
+        });
+        late_rows
+    }
+
+    /// Whether the request has caused one of the control's `late_rows`, and not a job that has not been recognized yet.
+    /// It then refers to the row, or the row is written again with the request and not without it.
+    async fn has_caused_any(
+        &self,
+        outcome: &Outcome,
+        mut late_rows: Vec<&RowChange>,
+    ) -> Result<bool, ReplayError> {
+        let Outcome { view, execution, .. } = outcome;
+        let texts = list_texts(&self.subject.production);
+        let mut own_values = HashSet::from_iter(texts.iter().flat_map(|text| split_words(text)));
+        let prompt_effects =
+            execution.round.control.effects.iter().take(execution.own_effect_count);
+        own_values.extend(prompt_effects.flat_map(|it| it.as_rows()).flat_map(list_references));
+        if late_rows.iter().flat_map(|row| list_references(row)).any(|it| own_values.contains(it)) {
+            return Ok(true);
+        }
+        let has_row = |execution: &Execution, row: &RowChange| {
+            execution.round.control.list_rows().any(|other| match row.operation {
+                RowOperation::Insert => {
+                    other.operation == row.operation && other.table == row.table
+                }
+                _ => identify_row(other) == identify_row(row),
+            })
+        };
+        let repetition = self.execute_again(view, 0, AllowedHistory::Any).await?;
+        late_rows.retain(|row| has_row(&repetition, row));
+        if late_rows.is_empty() {
+            return Ok(false);
+        }
+        let Engine { pool, production, .. } = self.engine;
+        let input = PairInput { sends_request: false, ..self.build_input(view, 0) };
+        let observation =
+            pool.execute_on_spare_pair(production, AllowedHistory::Any, input).await?;
+        Ok(late_rows.iter().any(|row| !has_row(&observation, row)))
     }
 }

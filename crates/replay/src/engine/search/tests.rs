@@ -36,6 +36,7 @@ fn describe_write<'a>(seconds: Range<u64>, values: &'a [&'a str]) -> SearchReque
         interval: at_second(seconds.start)..at_second(seconds.end),
         clock_error: Duration::ZERO,
         min_state: 0,
+        claimed_indexes: Vec::new(),
         has_safe_method: false,
         has_succeeded: true,
         values,
@@ -45,13 +46,7 @@ fn describe_write<'a>(seconds: Range<u64>, values: &'a [&'a str]) -> SearchReque
 /// Returns an attempt that read the table, wrote nothing and has production's response.
 fn create_attempt(view: View) -> Attempt {
     let reads = Reads { tables: vec![create_table()], unchanged_states: None, statement_count: 3 };
-    Attempt {
-        view,
-        distance: 0,
-        changed_values: Vec::new(),
-        commits: CommitMatch::default(),
-        reads,
-    }
+    Attempt { view, reads, ..Attempt::default() }
 }
 
 /// Attempts every view that the search proposes. Returns the search and the best view.
@@ -219,5 +214,112 @@ fn commits_of_other_rows_do_not_displace_a_split_view() {
             Some(if attempt.view.state > 60 { 61..=70 } else { 0..=60 });
         attempt.distance = usize::from(attempt.view.early_view != Some((0, 2)));
     });
-    assert!(search.is_reproduced() && !search.is_truncated());
+    assert!(search.is_reproduced() && search.attempt_count() < MAX_ATTEMPT_COUNT);
+}
+
+#[test]
+fn a_write_starts_before_the_commit_that_its_session_has_not_claimed() {
+    let history = build_history(&[("", "101 700 equal"), ("", "102 700 equal")]);
+    let request = SearchRequest { claimed_indexes: vec![0], ..describe_write(5..25, &["700"]) };
+    let View { state, key_sources, .. } = StateSearch::new(&history, &request).first_view;
+    assert_eq!((state, key_sources), (1, vec![1]));
+}
+
+/// Returns the search of a request whose commits are `first_change` and an insert with its only value. Its control
+/// skips the former if the state has it, and fetches the rows of `unchanged_states` there.
+fn search_skipped_commit(
+    first_change: (&str, &str),
+    unchanged_states: RangeInclusive<State>,
+) -> (ChangeHistory, StateSearch, View) {
+    let history = build_history(&[first_change, ("", "702 5 second")]);
+    let (search, view) = run_search(&history, &describe_write(5..25, &["702"]), |attempt| {
+        attempt.commits.indexes.extend(attempt.view.state..2);
+        attempt.reads.unchanged_states =
+            Some(if attempt.view.state == 0 { 0..=0 } else { unchanged_states.clone() });
+    });
+    (history, search, view)
+}
+
+#[test]
+fn a_fetched_row_of_a_commit_in_flight_needs_the_state_before_it() {
+    let (_, search, view) = search_skipped_commit(("", "1 5 first"), 1..=2);
+    assert_eq!((view.state, search.attempt_count()), (0, 2));
+}
+
+#[test]
+fn an_insert_that_the_control_has_not_fetched_costs_no_attempt() {
+    let (history, search, view) = search_skipped_commit(("", "1 5 first"), 0..=2);
+    assert_eq!((view.state, search.attempt_count(), search.list_doubts(&history)), (1, 1, vec![]));
+}
+
+#[test]
+fn a_deleted_row_is_a_doubt_that_needs_the_state_before_it() {
+    let (history, mut search, _) = search_skipped_commit(("1 5 first", ""), 0..=2);
+    search.pursue_doubts(search.list_doubts(&history));
+    assert_eq!(search.propose_view(&history).map(|view| view.state), Some(0));
+}
+
+#[test]
+fn a_bisection_finds_an_own_commit_after_one_that_the_request_needs() {
+    let rows = Vec::from_iter((100..200).map(|id| format!("{id} 5 open")));
+    let history = build_history(&Vec::from_iter(rows.iter().map(|row| ("", &**row))));
+    let (search, view) = run_search(&history, &describe_write(5..1005, &["199"]), |attempt| {
+        match attempt.view.state {
+            ..=90 => attempt.distance = shadowtee_diff::OTHER_STATUS_DISTANCE,
+            91 => attempt.commits.indexes.extend([91, 99]),
+            _ => attempt.commits.indexes.push(99),
+        }
+    });
+    assert!(view.state == 91 && search.are_writes_verified(&history), "{view:?}");
+}
+
+#[test]
+fn no_view_is_between_the_parts_of_a_transaction() {
+    let create_part = |row: String| LoggedTransaction {
+        timestamp: at_second(10),
+        time_error: Duration::ZERO,
+        changes: vec![LoggedChange { row: create_change("", &row), unchanged_columns: Vec::new() }],
+    };
+    let mut history = ChangeHistory::new(at_second(0), None);
+    let transactions =
+        (701..704).map(|id| create_part(format!("{id} 5 {}", "x".repeat(1 << 20)))).collect();
+    history.add_batch(ChangeLogBatch {
+        transactions,
+        complete_through: at_second(20),
+        has_ended: false,
+    });
+    let (search, _) = run_search(&history, &describe_write(5..15, &["702"]), |attempt| {
+        assert!([0, 3].contains(&attempt.view.state), "{:?}", attempt.view);
+        attempt.distance = 1;
+    });
+    assert_eq!(search.first_view().state, 0);
+}
+
+#[test]
+fn a_state_that_is_not_found_supports_only_a_difference_that_every_attempt_has() {
+    let history = build_history(&INSERTS);
+    let request = SearchRequest { has_safe_method: true, ..describe_write(5..35, &[]) };
+    let (search, _) = run_search(&history, &request, |attempt| {
+        let state = attempt.view.state;
+        attempt.distance = 2;
+        attempt.unreproduced_fields = [("count".into(), state as u64), ("masked".into(), 0)].into();
+        attempt.regressions = ["count", "masked", "price"].map(String::from).into();
+        attempt.regressions.extend((state != 3).then(|| "discount".into()));
+    });
+    let mut fields = Vec::from(["count", "masked", "price", "discount"].map(String::from));
+    fields.retain(|field| search.supports_blame(&history, field));
+    assert_eq!(fields, ["masked", "price"]);
+}
+
+#[test]
+fn a_search_that_is_cut_short_settles_no_unreproduced_field() {
+    let history = build_history(&INSERTS);
+    let mut search = StateSearch::new(&history, &describe_write(5..35, &[]));
+    let unreproduced_fields = [("count".into(), 0)].into();
+    search.add_attempt(Attempt {
+        distance: 1,
+        unreproduced_fields,
+        ..create_attempt(search.first_view().clone())
+    });
+    assert_eq!(search.list_unsettled_fields(&history), ["count"]);
 }
