@@ -92,6 +92,13 @@ impl ExchangeError {
         }
     }
 
+    /// Returns why an HTTP/2 upstream has reset the stream, if it has.
+    pub fn get_reset_reason(&self) -> Option<h2::Reason> {
+        let Self::Upstream(error) = self else { return None };
+        let error = error.get_ref()?.downcast_ref::<h2::Error>()?;
+        error.reason().filter(|_| error.is_reset() && error.is_remote())
+    }
+
     /// The response for a client that has received none. Without one, the client is disconnected.
     ///
     /// A recorder never answers in a provider's name: its caller sees a connection error, as it

@@ -6,11 +6,13 @@ use std::io;
 use std::pin::pin;
 
 use http::{Method, StatusCode};
+use shadowtee_capture::Failure;
 use shadowtee_tee::ExchangeCopy;
+use tokio::time::timeout;
 
 use crate::error::ExchangeError;
 use crate::message::{
-    BodySize, Discard, Frame, PumpError, Request, RequestSink, RequestSource, Response,
+    BodySize, Discard, Fields, Frame, PumpError, Request, RequestSink, RequestSource, Response,
     ResponseSink, ResponseSource, pump_body,
 };
 use crate::retry::RetryBuffer;
@@ -22,6 +24,7 @@ use crate::{http1, http2};
 /// An unprocessed stream takes at most its initial window, which is up to 1 MiB in common servers.
 const MAX_HTTP2_RETRY_BYTES: usize = 2 << 20;
 const MAX_HTTP2_ATTEMPT_COUNT: u32 = 16;
+const GRPC_UNAVAILABLE: &[u8] = b"14";
 
 pub(crate) enum Completion {
     Ended,
@@ -86,7 +89,10 @@ pub(crate) async fn forward_request(
     } else {
         exchange.forward_over_http1(&origin, source, sink).await
     };
-    result.map_err(|error| exchange.record_error(error, &origin, source))
+    match result {
+        Ok(completion) => Ok(completion),
+        Err(error) => Box::pin(exchange.handle_error(error, &origin, source, sink)).await,
+    }
 }
 
 impl Exchange<'_> {
@@ -358,13 +364,14 @@ impl Exchange<'_> {
         }
     }
 
-    /// Settles the copy, and returns `error` attributed to the side that caused it.
-    fn record_error(
+    /// Settles the copy. Unless the client gets a gRPC status, returns `error` attributed to the side that caused it.
+    async fn handle_error(
         &self,
         error: ExchangeError,
         origin: &Origin,
         source: &mut impl RequestSource,
-    ) -> ExchangeError {
+        sink: &mut impl ResponseSink,
+    ) -> Result<Completion, ExchangeError> {
         let error = match error {
             ExchangeError::Upstream(error) if self.upload.get() == Upload::HalfClosed => {
                 ExchangeError::Client(io::Error::other(error))
@@ -373,7 +380,7 @@ impl Exchange<'_> {
         };
         let Some(failure) = error.to_failure() else {
             self.copy.borrow_mut().cancel();
-            return error;
+            return Err(error);
         };
         // A call that could not connect is recorded if its request has already arrived.
         while matches!(error, ExchangeError::Connect(_))
@@ -384,8 +391,43 @@ impl Exchange<'_> {
                 break;
             }
         }
-        self.copy.borrow_mut().fail(failure);
         self.worker.log_upstream_error(origin, &error);
-        error
+        let is_gateway = self.worker.settings.is_gateway();
+        // A gRPC client takes a gateway's 502 for that status too.
+        let needs_status = self.request.is_grpc()
+            && self.request.is_http2
+            && failure != Failure::Timeout
+            && error.get_reset_reason().is_none()
+            && (sink.has_responded() || !is_gateway);
+        // A recording is what the caller has got, so that a replay gives it the same.
+        if is_gateway || !needs_status {
+            self.copy.borrow_mut().fail(failure);
+        }
+        if !needs_status {
+            return Err(error);
+        }
+        self.send_unavailable_status(sink).await.map_err(ExchangeError::Client)?;
+        Ok(Completion::Ended)
+    }
+
+    /// Ends a gRPC call as its client does after a lost connection. A reset would be `INTERNAL`, which nobody
+    /// retries, and the client's connection may have calls to other upstreams.
+    async fn send_unavailable_status(&self, sink: &mut impl ResponseSink) -> io::Result<()> {
+        let mut fields = Fields::default();
+        if !sink.has_responded() {
+            fields.push(b"content-type", b"application/grpc");
+        }
+        fields.push(b"grpc-status", GRPC_UNAVAILABLE);
+        fields.push(b"grpc-message", b"the connection to the upstream failed");
+        let mut trailers = Some(fields);
+        if let Some(fields) = trailers.take_if(|_| !sink.has_responded()) {
+            let response = Response::new(StatusCode::OK, fields, BodySize::Empty);
+            self.observe_response_head(&response);
+            sink.push_response(&response, false)?;
+        }
+        let end = Frame::End(trailers);
+        self.observe_response(&end);
+        sink.push_frame(end);
+        timeout(self.worker.settings.config.stream_timeout, sink.flush()).await?
     }
 }

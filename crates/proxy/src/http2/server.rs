@@ -17,7 +17,6 @@ use tokio::time::timeout;
 use super::body::{Incoming, Outgoing, Receiver};
 use super::convert::{from_response, to_request};
 use super::{MAX_CLIENT_STREAM_COUNT, STREAM_WINDOW_BYTES};
-use crate::error::ExchangeError;
 use crate::exchange::forward_request;
 use crate::message::{
     BodySink, BodySize, BodySource, Frame, MAX_HEAD_BYTES, Request, RequestSource, Response,
@@ -115,7 +114,7 @@ async fn serve_stream(
     };
     let Err(error) = result else { return };
     // A gRPC client derives its status from the reason, and retries a 502 as `UNAVAILABLE`.
-    if is_grpc && let Some(reason) = get_upstream_reset_reason(&error) {
+    if is_grpc && let Some(reason) = error.get_reset_reason() {
         return responder.borrow_mut().head.send_reset(reason);
     }
     match error.to_refusal(client.worker.settings.is_gateway()) {
@@ -124,12 +123,6 @@ async fn serve_stream(
         }
         _ => responder.borrow_mut().head.send_reset(Reason::INTERNAL_ERROR),
     }
-}
-
-fn get_upstream_reset_reason(error: &ExchangeError) -> Option<Reason> {
-    let ExchangeError::Upstream(error) = error else { return None };
-    let error = error.get_ref()?.downcast_ref::<h2::Error>()?;
-    error.reason().filter(|_| error.is_reset() && error.is_remote())
 }
 
 impl Responder {
