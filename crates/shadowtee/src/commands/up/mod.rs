@@ -61,7 +61,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         ensure!(!is_missing, "{} has no [{role}.NAME] section", config_path.display());
     }
     let settings = load_settings(&admin.config)?;
-    let _lock = lock_data_directory(&admin.config.cluster.data_directory)?;
+    let _lock = lock_output_directory(&admin.config.cluster.data_directory.join("output"))?;
     let shutdown = listen_for_shutdown()?;
     let mut nodes = Nodes::spawn(&admin.config, &config_path, admin.config.list_nodes())?;
     let supervise = async {
@@ -131,12 +131,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 /// A second `up` would take the first one's healthy nodes for its own.
-fn lock_data_directory(directory: &Path) -> anyhow::Result<File> {
-    let path = directory.join("up.lock");
-    let file = std::fs::create_dir_all(directory).and_then(|()| File::create(&path));
-    let file = file.with_context(|| format!("cannot create {}", path.display()))?;
+fn lock_output_directory(directory: &Path) -> anyhow::Result<File> {
+    let file = std::fs::create_dir_all(directory).and_then(|()| File::open(directory));
+    let file = file.with_context(|| format!("cannot create {}", directory.display()))?;
     file.try_lock().with_context(|| {
-        format!("cannot lock {}; is another `shadowtee up` running?", path.display())
+        format!("cannot lock {}; is another `shadowtee up` running?", directory.display())
     })?;
     Ok(file)
 }
