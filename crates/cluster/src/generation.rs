@@ -8,7 +8,7 @@ use shadowtee_capture::{Fingerprint, GenerationId, Timestamp};
 /// A complete, masked snapshot of production's database.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Generation {
-    /// Assigned by the controller, which ignores the value that it is sent.
+    /// Assigned by the controller, above the value that it is sent.
     pub id: GenerationId,
     /// The cluster time at which the snapshot is consistent.
     pub timestamp: Timestamp,

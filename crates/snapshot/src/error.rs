@@ -82,8 +82,8 @@ pub enum SnapshotError {
 /// How a change in the stream differs from the follower's schema.
 #[derive(Debug)]
 pub enum SchemaConflict {
-    /// It is of an unknown relation, with this unquoted schema and name.
-    Relation((String, String)),
+    /// It is of an unknown relation, with this unquoted schema and name, in the transaction with this ID.
+    Relation((String, String), u32),
     /// The follower diverges for this reason, unless it can repeat a change of the schema.
     Mismatch(String),
 }

@@ -154,7 +154,7 @@ impl<'a> TableChecker<'a> {
 
     async fn check_constraint(
         &self,
-        Constraint { name, columns: names, kind }: &Constraint,
+        Constraint { name, columns: names, kind, .. }: &Constraint,
     ) -> Option<Violation> {
         let subject = self.describe_constraint(name, names);
         if !names.iter().all(|name| self.columns.contains_key(name)) {

@@ -26,7 +26,7 @@ impl State {
                 generation.fingerprint
             ));
         }
-        self.last_generation_id.0 += 1;
+        self.last_generation_id.0 = self.last_generation_id.max(generation.id).0 + 1;
         generation.id = self.last_generation_id;
         self.generations.push(generation);
         self.generations.sort_by_key(|generation| generation.timestamp);

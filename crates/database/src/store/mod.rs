@@ -18,7 +18,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use shadowtee_capture::GenerationId;
+use shadowtee_capture::{GenerationId, Timestamp};
 use shadowtee_cluster::Generation;
 use shadowtee_config::{Config, DatabaseConfig};
 use shadowtee_overlay::{CopyMethod, OwnedDirectory, PathContext, copy_directory, flush_directory};
@@ -337,6 +337,11 @@ impl SnapshotStore {
             self.remove_snapshot(generation)?;
         }
         self.remove_segments(|segment| plan.removes_segment(segment.timestamp))
+    }
+
+    /// Deletes the segments of the change log that start at or after `timestamp`.
+    pub fn remove_segments_from(&self, timestamp: Timestamp) -> Result<()> {
+        self.remove_segments(|segment| segment.timestamp >= timestamp)
     }
 
     /// Deletes the fetched copies, complete or not, of snapshots that have left `generations`, the

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use shadowtee_capture::Timestamp;
 use shadowtee_cluster::Generation;
 use shadowtee_log::{FILE_BLOCK_BYTES, FileClient, FileError, LogClient};
 use shadowtee_overlay::PathContext;
@@ -161,6 +162,17 @@ impl SnapshotUploader {
             .client
             .delete_file(&ReplicaName::Snapshot(generation.timestamp).to_string())
             .await?)
+    }
+
+    /// Like [`SnapshotStore::remove_segments_from`], for the log's copies.
+    pub async fn remove_segments_from(&self, timestamp: Timestamp) -> Result<()> {
+        for (name, _) in self.client.list_files().await? {
+            if matches!(ReplicaName::parse(&name), Some(ReplicaName::Segment(it)) if it.timestamp >= timestamp)
+            {
+                self.client.delete_file(&name).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Like [`SnapshotStore::remove_generations`], for the log's copies. Repeated calls also delete the

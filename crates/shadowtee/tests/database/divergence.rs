@@ -337,6 +337,30 @@ async fn a_start_that_is_refused_for_its_configuration_keeps_the_follower() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn repeats_new_checks_and_changed_grants() {
+    let script = "CREATE ROLE analyst; SET ROLE app;
+        CREATE TABLE accounts (id int PRIMARY KEY, fee int CHECK (fee < 90)) PARTITION BY RANGE (id);
+        CREATE TABLE early PARTITION OF accounts FOR VALUES FROM (0) TO (9);
+        INSERT INTO accounts VALUES (1, 1); GRANT SELECT, DELETE ON accounts TO analyst";
+    let mut followed = Followed::start(&find_system_programs(), script, KEEP_ALL_POLICY).await;
+    let change =
+        "ALTER TABLE accounts ADD CONSTRAINT a_fee CHECK (fee > 0), ADD tip int CHECK (tip > 0);
+        ALTER TABLE early ADD CHECK (id > 0);
+        REVOKE DELETE ON accounts FROM analyst; GRANT INSERT ON accounts TO analyst;
+        UPDATE accounts SET tip = 2";
+    assert_eq!(count_rows_until_end(&mut followed, change).await, None);
+    let snapshot = followed.generator.create_snapshot().await.unwrap();
+    let shadow = followed.fixture.start_shadow_on(&snapshot).await;
+    for query in [
+        "SELECT relacl FROM pg_class WHERE relname = 'accounts'",
+        "SELECT conrelid::regclass::text, conname, pg_get_constraintdef(oid) FROM pg_constraint \
+         WHERE oid >= 16384 ORDER BY 1, 2",
+    ] {
+        assert_eq!(shadow.query(query).await, query_text(&followed.production, query).await);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn only_a_column_that_follows_an_unseen_one_ends_the_log() {
     let script = "SET ROLE app; CREATE TABLE accounts (id int PRIMARY KEY, removed int);
         ALTER TABLE accounts DROP removed; INSERT INTO accounts VALUES (1)";

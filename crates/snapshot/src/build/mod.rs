@@ -24,7 +24,9 @@ use tokio_postgres::Client;
 
 use self::archive::SchemaArchive;
 use self::globals::Globals;
-pub(crate) use self::objects::{SchemaDefinition, SchemaObjects, TableDigest};
+pub(crate) use self::objects::{
+    EntryDigest, InlineCheck, SchemaDefinition, SchemaObjects, TableDigest,
+};
 use self::sequences::Sequences;
 pub(crate) use self::servers::UnfollowedStores;
 pub use self::servers::list_source_servers;

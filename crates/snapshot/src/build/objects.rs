@@ -1,5 +1,6 @@
 //! Digests of a schema's objects, which show in what way two versions of the schema differ.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{Hash, Hasher};
 
@@ -48,6 +49,21 @@ pub(crate) struct EntryDigest {
     dependencies: Vec<u64>,
     /// The quoted name, if it is an index.
     pub(crate) index_name: Option<String>,
+    /// The checks in its `CREATE TABLE`, from the newest.
+    #[serde(skip)]
+    pub(crate) checks: Vec<InlineCheck>,
+    /// The OID of the table whose grants it has.
+    #[serde(skip)]
+    pub(crate) granted_oid: Option<u32>,
+}
+
+#[derive(Clone)]
+pub(crate) struct InlineCheck {
+    pub(crate) oid: u32,
+    /// It starts with `CONSTRAINT`.
+    pub(crate) clause: String,
+    /// The `hash` of its table's entry without it and the newer ones.
+    pub(crate) previous_hash: u64,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,13 +97,35 @@ fn compute_hash(value: impl Hash) -> u64 {
     hasher.finish()
 }
 
+fn starts_with_name(text: &str, name: &str) -> bool {
+    let starts_with =
+        |name: &str| text.strip_prefix(name).is_some_and(|rest| rest.starts_with(' '));
+    starts_with(name) || starts_with(&quote_identifier(name))
+}
+
 /// Returns the name of the column of `table` that `line` of its `CREATE TABLE` defines.
 fn find_column<'a>(table: &'a Table, line: &str) -> Option<&'a String> {
     let text = line.strip_prefix("    ")?;
-    let starts_with =
-        |name: &str| text.strip_prefix(name).is_some_and(|rest| rest.starts_with(' '));
-    let mut names = table.columns.iter().map(|column| &column.name);
-    names.find(|name| starts_with(name) || starts_with(&quote_identifier(name)))
+    table.columns.iter().map(|column| &column.name).find(|name| starts_with_name(text, name))
+}
+
+/// Lists the checks in the `lines` of the entry of `table`, from the newest.
+fn list_checks(table: &Table, mut lines: Vec<String>) -> Vec<InlineCheck> {
+    let mut constraints = Vec::from_iter(&table.constraints);
+    constraints.sort_by_key(|constraint| Reverse(constraint.oid));
+    let checks = constraints.into_iter().filter_map(|constraint| {
+        let index = lines.iter().position(|line| {
+            let text = line.strip_prefix("    CONSTRAINT ");
+            text.is_some_and(|text| starts_with_name(text, &constraint.name))
+        })?;
+        let clause = lines.remove(index).trim_start().into();
+        Some(InlineCheck {
+            oid: constraint.oid,
+            clause,
+            previous_hash: compute_hash((0u64, &lines)),
+        })
+    });
+    checks.collect()
 }
 
 impl SchemaDefinition {
@@ -130,9 +168,13 @@ impl SchemaDefinition {
             .iter()
             .map(|it| (it.get_id(), xxh3_64(it.get_description().as_bytes())));
         let hashes = HashMap::<_, _>::from_iter(hashes);
+        let table_entries = archive.entries.iter().filter(|it| tables.contains_key(&it.get_oid()));
+        let table_oids =
+            HashMap::<_, _>::from_iter(table_entries.map(|it| (it.get_id(), it.get_oid())));
         for entry in &archive.entries {
             let (oid, description) = (entry.get_oid(), entry.get_description());
             let mut lines = statements.remove(entry.get_id()).unwrap_or_default();
+            let digest = objects.entries.entry(description.into()).or_default();
             if let Some(table) = tables.get(&oid).filter(|_| description.starts_with("TABLE ")) {
                 lines.retain_mut(|line| {
                     line.truncate(line.trim_end_matches(',').len());
@@ -141,8 +183,12 @@ impl SchemaDefinition {
                         .extend(name.map(|name| ((oid, name.clone()), line.trim_start().into())));
                     name.is_none()
                 });
+                digest.checks = list_checks(table, lines.clone());
             }
-            let digest = objects.entries.entry(description.into()).or_default();
+            if description.starts_with("ACL ") && description.contains(" TABLE ") {
+                digest.granted_oid =
+                    entry.dependency_ids.iter().find_map(|id| table_oids.get(&**id).copied());
+            }
             (digest.hash, digest.oid) = (compute_hash((digest.hash, lines)), oid);
             digest
                 .dependencies

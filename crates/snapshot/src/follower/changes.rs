@@ -148,7 +148,10 @@ impl ChangeMasker {
             let name = (row.table.schema.into_owned(), row.table.name.into_owned());
             return match self.ignored_names.contains(&name) {
                 true => Ok(None),
-                false => Err(SnapshotError::SchemaChanged(SchemaConflict::Relation(name))),
+                false => Err(SnapshotError::SchemaChanged(SchemaConflict::Relation(
+                    name,
+                    self.transaction.id,
+                ))),
             };
         };
         let FollowedTable {

@@ -1,6 +1,6 @@
 //! Decides whether the follower can repeat a change of production's schema, and how. It does no I/O.
 //!
-//! It can add any object, drop tables and indexes, and add and drop columns. The catalog is read later than
+//! It can add any object, drop tables and indexes, add and drop columns, and replace a table's grants. The catalog is read later than
 //! the stream's position, so each step must also be right for the changes that preceded it in production.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use shadowtee_database::replication::Lsn;
 
-use crate::build::{SchemaObjects, TableDigest};
+use crate::build::{EntryDigest, InlineCheck, SchemaObjects, TableDigest};
 
 /// Entries that a snapshot omits or replaces, or whose effects are not in the stream.
 const UNSUPPORTED_KINDS: [&str; 4] = ["EXTENSION ", "SERVER ", "FOREIGN ", "EVENT TRIGGER "];
@@ -61,7 +61,11 @@ pub(super) struct Migration {
     /// A table's OID, and the name of a column.
     pub(super) added_columns: BTreeSet<(u32, String)>,
     pub(super) dropped_columns: BTreeSet<(u32, String)>,
-    /// The descriptions of the archive's new entries.
+    /// The new checks of existing tables, by the tables' OIDs.
+    pub(super) added_checks: BTreeMap<u32, Vec<InlineCheck>>,
+    /// The OIDs of the tables whose grants are replaced.
+    pub(super) regranted_oids: BTreeSet<u32>,
+    /// The descriptions of the archive's new entries, and of those grants.
     pub(super) added_entries: BTreeSet<String>,
     /// Whether it changes anything besides partitions.
     pub(super) has_other_changes: bool,
@@ -145,12 +149,34 @@ impl Migration {
         Ok(())
     }
 
+    /// Returns false unless the entry with `description` has got other grants or further checks.
+    fn add_entry_change(
+        &mut self,
+        description: &str,
+        old: &EntryDigest,
+        new: &EntryDigest,
+    ) -> bool {
+        if let Some(oid) = new.granted_oid {
+            self.regranted_oids.insert(oid);
+            self.added_entries.insert(description.into());
+        } else if let Some(index) = new.checks.iter().position(|it| it.previous_hash == old.hash) {
+            self.added_checks.insert(new.oid, new.checks[..=index].into());
+        } else {
+            return false;
+        }
+        self.has_other_changes = true;
+        true
+    }
+
     fn compare_entries(&mut self, old: &SchemaObjects, new: &SchemaObjects) -> Result<(), String> {
         let dropped_parts = old.list_dependents(&self.dropped_tables.keys().copied().collect());
         for (description, entry) in &old.entries {
             match (new.entries.get(description), &entry.index_name) {
                 (Some(new_entry), _)
                     if new_entry.hash == entry.hash && !dropped_parts.contains(description) => {}
+                (Some(new_entry), _)
+                    if !dropped_parts.contains(description)
+                        && self.add_entry_change(description, entry, new_entry) => {}
                 (None, _)
                     if dropped_parts.contains(description)
                         || description.starts_with("INDEX ATTACH ") => {}

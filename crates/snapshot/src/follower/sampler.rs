@@ -19,6 +19,7 @@ use crate::source::standby::Primary;
 use crate::{SnapshotBuilder, Source};
 
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+const PRIMARY_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const PRIMARY_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const CLUSTER_CLOCK_INTERVAL: Duration = Duration::from_secs(1);
 /// The follower stops this long after the last request that confirmed its fingerprint.
@@ -199,13 +200,17 @@ async fn track_primary(
     latest: &Mutex<Sample>,
     bound: &Mutex<Option<WalBound>>,
 ) -> Result<()> {
-    let Some(primary) = Primary::connect(&builder.config, standby).await? else { return Ok(()) };
     loop {
         let Sample { cluster_clock, flush_delay, .. } = *latest.lock();
         let timestamp = cluster_clock.shift_to(Instant::now()).earliest - flush_delay;
+        // After a switchover, an earlier connection would still reach the former primary, which has no commits.
+        let Some(primary) = Primary::connect(&builder.config, standby).await? else {
+            return Ok(());
+        };
         let position = primary.read_position().await?;
+        drop(primary);
         *bound.lock() = Some(WalBound { position, timestamp });
-        tokio::time::sleep(SAMPLE_INTERVAL).await;
+        tokio::time::sleep(PRIMARY_SAMPLE_INTERVAL).await;
     }
 }
 

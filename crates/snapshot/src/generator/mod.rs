@@ -115,6 +115,13 @@ impl Generator {
         timestamps.any(|last| generations.iter().all(|it| it.timestamp != last))
     }
 
+    /// Like [`Self::is_missing_from`], for the running followers. A removal or a restore of the catalog causes that.
+    pub fn has_unlisted_follower(&self, generations: &[Generation]) -> bool {
+        let followed = self.servers.iter().filter(|server| server.follower.is_some());
+        let mut timestamps = followed.filter_map(|server| server.last_timestamp);
+        timestamps.any(|last| generations.iter().all(|it| it.timestamp != last))
+    }
+
     /// Whether the generation at `timestamp` is newer than a follower's, and so lacks its change log.
     pub fn is_superseded_by(&self, timestamp: Timestamp) -> bool {
         let followed = self.servers.iter().filter(|server| server.follower.is_some());

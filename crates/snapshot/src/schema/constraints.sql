@@ -1,15 +1,16 @@
 -- Key and check constraints, and the unique indexes that belong to no constraint.
 WITH constraints AS (
-    SELECT conrelid, conname, contype::text, conkey, confrelid, confkey,
+    SELECT oid, conrelid, conname, contype::text, conkey, confrelid, confkey,
            pg_get_expr(conbin, conrelid) AS expression
     FROM pg_constraint
     WHERE conrelid <> 0 AND contype IN ('p', 'u', 'f', 'c') AND conparentid = 0
     UNION ALL
-    SELECT indrelid, relname, 'u', (indkey::int2[])[0:indnkeyatts - 1], 0, NULL, NULL
+    SELECT indexrelid, indrelid, relname, 'u', (indkey::int2[])[0:indnkeyatts - 1], 0, NULL, NULL
     FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid
     WHERE indisunique AND NOT relispartition
       AND NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = indexrelid AND contype <> 'f'))
-SELECT conrelid AS table_oid,
+SELECT constraints.oid,
+       conrelid AS table_oid,
        conname::text AS name,
        contype AS kind,
        expression,

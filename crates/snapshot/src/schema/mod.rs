@@ -146,6 +146,8 @@ pub struct Column {
 /// A constraint.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Constraint {
+    /// In production. That of its index, if it has no other.
+    pub oid: u32,
     /// The unquoted name.
     pub name: String,
     /// The columns that it constrains.
@@ -274,5 +276,5 @@ fn convert_constraint(row: &Row) -> Constraint {
         ("p", _) => ConstraintKind::PrimaryKey,
         _ => ConstraintKind::Unique,
     };
-    Constraint { name: row.get("name"), columns: row.get("columns"), kind }
+    Constraint { oid: row.get("oid"), name: row.get("name"), columns: row.get("columns"), kind }
 }

@@ -127,6 +127,7 @@ pub async fn create_builder(
         masker.fingerprint(),
         policy.fingerprint,
     );
+    check_log_fingerprint(&admin.log, policy.fingerprint).await?;
     let (log, shard_client) = (admin.log.clone(), admin.log.clone());
     let controller = admin.controller.clone();
     Ok(SnapshotBuilder {
@@ -155,9 +156,27 @@ async fn read_active_fingerprint(
     {
         return Some(settings?.policy.fingerprint);
     }
+    read_log_fingerprint(&log).await.ok()?
+}
+
+/// Asks the first shard that answers.
+async fn read_log_fingerprint(log: &LogClient) -> anyhow::Result<Option<Fingerprint>> {
     let table = log.get_slot_table();
     let calls = table.shards().map(|shard| Box::pin(log.get_shard_status(shard)));
-    Some(futures::future::select_ok(calls).await.ok()?.0.active_fingerprint?.fingerprint)
+    let (shard, _) = futures::future::select_ok(calls).await?;
+    Ok(shard.active_fingerprint.map(|it| it.fingerprint))
+}
+
+/// Fails unless the log accepts the controller's `fingerprint`. A restored controller can have a withdrawn policy.
+pub async fn check_log_fingerprint(
+    log: &LogClient,
+    fingerprint: Fingerprint,
+) -> anyhow::Result<()> {
+    ensure!(
+        read_log_fingerprint(log).await?.is_none_or(|it| it == fingerprint),
+        "the log has another fingerprint than the controller's {fingerprint}; use `shadowtee apply`"
+    );
+    Ok(())
 }
 
 /// Waits until the active fingerprint is not `fingerprint`, and returns it.
@@ -193,6 +212,9 @@ pub async fn register_snapshot(
             result = upload => result?,
             _ = wait_for_replacement(admin, generation.fingerprint) => bail!(REPLACEMENT_MESSAGE),
         }
+        // Workers may still use an ID that a restored controller has lost.
+        let generation =
+            Generation { id: super::unlisted::find_last_id(store), ..generation.clone() };
         loop {
             match admin.controller.add_generation(generation.clone()).await {
                 Err(error @ ControllerError::Unavailable(_)) => {
@@ -204,8 +226,9 @@ pub async fn register_snapshot(
     };
     let error = match Box::pin(register).await {
         Ok(id) => {
+            let generation = Generation { id, ..generation };
             super::unlisted::mark_registered(&generation);
-            return Ok(Generation { id, ..generation });
+            return Ok(generation);
         }
         Err(error) => error,
     };

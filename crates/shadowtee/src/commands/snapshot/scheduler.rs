@@ -4,13 +4,16 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use shadowtee_capture::Fingerprint;
+use shadowtee_capture::{Fingerprint, Timestamp};
 use shadowtee_config::DatabaseConfig;
+use shadowtee_database::{SnapshotUploader, run_blocking};
 use shadowtee_snapshot::{
     CutReason, Generator, LossDetector, Progress, ScheduleInput, find_cut_reason,
 };
 
-use super::create::{get_database_config, register_snapshot, wait_for_replacement};
+use super::create::{
+    check_log_fingerprint, get_database_config, register_snapshot, wait_for_replacement,
+};
 use super::heartbeat::ProblemKind;
 use super::retention::remove_expired_generations;
 use super::serve::{MAX_RETRY_INTERVAL, POLL_INTERVAL, Term};
@@ -26,6 +29,7 @@ pub(super) async fn run_scheduler(
         lacks_change_log: generator.has_diverged().then_some(true),
         generator,
         failed_cut: None,
+        unregistered_cut: None,
         reloaded_at: None,
         loss_detector: LossDetector::new(term.store.clone(), config.clone()),
     };
@@ -52,6 +56,8 @@ struct Scheduler<'a> {
     /// unknown until the first step has listed the generations.
     lacks_change_log: Option<bool>,
     failed_cut: Option<FailedCut>,
+    /// The fingerprint of the cuts since the last registration, and when the first of them began.
+    unregistered_cut: Option<(Fingerprint, Timestamp)>,
     /// When the last cut that a divergence caused has ended.
     reloaded_at: Option<Instant>,
     loss_detector: LossDetector,
@@ -67,11 +73,15 @@ impl Scheduler<'_> {
                 admin.controller.list_generations()
             )?;
             remove_expired_generations(admin, &status, &generations).await;
+            if let Some(fingerprint) = status.fingerprint {
+                check_log_fingerprint(&admin.log, fingerprint).await?;
+            }
             anyhow::Ok((status, generations))
         };
         let (status, generations) = self.generator.follow_during(read_cluster).await?;
         if let Some(fingerprint) = status.fingerprint {
             self.generator.discard_if_replaced(fingerprint).await;
+            self.remove_withdrawn_segments(fingerprint).await?;
         }
         let config = &get_database_config(admin)?.snapshot;
         let is_requested = self.term.store.is_cut_requested();
@@ -83,7 +93,8 @@ impl Scheduler<'_> {
         self.report_problems(status.is_capture_enabled);
         // The previous process can have stopped between a cut and its registration.
         let lacks_change_log = *(self.lacks_change_log)
-            .get_or_insert_with(|| self.generator.is_missing_from(&generations));
+            .get_or_insert_with(|| self.generator.is_missing_from(&generations))
+            || self.generator.has_unlisted_follower(&generations);
         // An upgrade disables capturing, and enables it once `status` has no problem.
         let is_paused = !status.is_capture_enabled && !self.generator.has_diverged_at_start();
         if !is_requested && (is_paused || is_resting) {
@@ -162,8 +173,12 @@ impl Scheduler<'_> {
         let snapshot = loop {
             let mut builder = self.term.create_builder().await?;
             builder.progress = progress.clone();
-            let replacement = wait_for_replacement(self.term.admin, builder.masker.fingerprint());
+            let fingerprint = builder.masker.fingerprint();
+            let replacement = wait_for_replacement(self.term.admin, fingerprint);
             self.generator.replace_builder(builder).await;
+            self.remove_withdrawn_segments(fingerprint).await?;
+            let now = self.term.admin.log.get_cluster_time().await?;
+            self.unregistered_cut.get_or_insert((fingerprint, now));
             tokio::select! {
                 result = Box::pin(self.generator.create_snapshot()) => break result?,
                 fingerprint = replacement => self.generator.discard_if_replaced(fingerprint).await,
@@ -174,7 +189,25 @@ impl Scheduler<'_> {
             .generator
             .follow_during(register_snapshot(self.term.admin, &self.term.store, &snapshot))
             .await?;
+        self.unregistered_cut = None;
         tracing::info!("generation {} is {}", generation.id, snapshot.name());
+        Ok(())
+    }
+
+    /// Deletes the change log that cuts have started under another fingerprint than the `active` one, if no
+    /// generation has that fingerprint. Nothing could read or remove it. Its followers must have been discarded.
+    async fn remove_withdrawn_segments(&mut self, active: Fingerprint) -> anyhow::Result<()> {
+        let Some((fingerprint, time)) = self.unregistered_cut.filter(|it| it.0 != active) else {
+            return Ok(());
+        };
+        let admin = self.term.admin;
+        let generations = admin.controller.list_generations().await?;
+        if generations.iter().all(|it| it.fingerprint != fingerprint) {
+            let store = self.term.store.clone();
+            run_blocking(move || store.remove_segments_from(time)).await?;
+            SnapshotUploader::new(&admin.log).remove_segments_from(time).await?;
+        }
+        self.unregistered_cut = None;
         Ok(())
     }
 }

@@ -12,17 +12,26 @@ use crate::commands::options::Admin;
 /// Tells a generation that the catalog has lost from a snapshot that is about to be registered.
 const MARKER_FILE_NAME: &str = "registered";
 
-/// Records that the controllers have registered `generation`.
+/// Records that the controllers have registered `generation`, and under which ID.
 pub fn mark_registered(generation: &Generation) {
-    if let Err(error) = fs::File::create(generation.directory.join(MARKER_FILE_NAME)) {
+    if let Err(error) =
+        fs::write(generation.directory.join(MARKER_FILE_NAME), generation.id.to_string())
+    {
         tracing::warn!(%error, "cannot mark {} as registered", generation.directory.display());
     }
+}
+
+/// Returns the highest ID that a generation of `store` has got. The markers of earlier releases are empty.
+pub fn find_last_id(store: &SnapshotStore) -> GenerationId {
+    let entries = fs::read_dir(store.directory()).into_iter().flatten().flatten();
+    let markers = entries.flat_map(|it| fs::read_to_string(it.path().join(MARKER_FILE_NAME)));
+    markers.flat_map(|text| text.parse()).max().unwrap_or_default()
 }
 
 fn read_registered_generation(directory: &Path) -> Option<Generation> {
     fs::metadata(directory.join(MARKER_FILE_NAME)).ok()?;
     let generation = Snapshot::open(directory).ok()?.to_generation(None);
-    // The controllers reuse the lost IDs, and never count this far. It is exact as a JSON number.
+    // The controllers never count this far. It is exact as a JSON number.
     let microseconds = generation.timestamp.0 / 1000;
     Some(Generation { id: GenerationId(microseconds), ..generation })
 }

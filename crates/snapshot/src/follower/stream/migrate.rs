@@ -29,6 +29,9 @@ const TYPE_KINDS: [&str; 3] = ["SCHEMA ", "TYPE ", "DOMAIN "];
 const ATTACHMENT_KINDS: [&str; 2] = ["TABLE ATTACH ", "INDEX ATTACH "];
 const CREATOR_QUERY: &str =
     "SELECT typrelid, xmin::text::oid FROM pg_type WHERE typrelid = ANY ($1)";
+/// Finds one of the tables `$1` whose row type was written by the transaction `$2` or a later one, as by a rename.
+const RENAME_QUERY: &str = "SELECT typrelid::regclass::text FROM pg_type \
+    WHERE typrelid = ANY ($1) AND age(xmin) BETWEEN 0 AND age($2::oid::text::xid) LIMIT 1";
 const POSITION_QUERY: &str = "SELECT (CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() \
     ELSE pg_current_wal_insert_lsn() END)::text";
 /// The value of the column `$2` in the rows that precede it, in the table `$1` or its partitions.
@@ -37,6 +40,25 @@ const MISSING_VALUE_QUERY: &str = "SELECT (attmissingval::text::text[])[1] FROM 
 
 fn to_divergence(reason: impl std::fmt::Display) -> SnapshotError {
     SnapshotError::Diverged(format!("production's schema has changed: {reason}"))
+}
+
+fn quote_literal(text: &str) -> String {
+    format!("E'{}'", text.replace('\\', "\\\\").replace('\'', "''"))
+}
+
+fn format_added_checks(new: &NewSchema, migration: &Migration) -> String {
+    let list_checks = || {
+        let tables = migration.added_checks.iter().map(|(&oid, it)| (new.get_table(oid), it));
+        tables.flat_map(|(table, checks)| checks.iter().map(move |check| (table, &check.clause)))
+    };
+    // A partition gets those of its root.
+    let own_checks = list_checks().filter(|&(table, clause)| {
+        !table.is_partition()
+            || !list_checks().any(|it| it.0.name == table.root_name && it.1 == clause)
+    });
+    own_checks
+        .map(|(table, clause)| format!("ALTER TABLE {} ADD {clause};\n", table.name.quote()))
+        .collect()
 }
 
 /// Production's schema at one moment.
@@ -69,9 +91,18 @@ impl DatabaseStream {
         if self.applier.applied.position >= history.adoption_position {
             history.creator_ids.clear();
         }
+        if let Some(SchemaConflict::Relation(name, transaction_id)) = &conflict
+            && tables
+                .schema
+                .tables
+                .iter()
+                .all(|it| (&it.name.schema, &it.name.name) != (&name.0, &name.1))
+        {
+            self.check_renames(&view, *transaction_id).await?;
+        }
         let is_same_layout = self.state.layout_digest == Some(tables.compute_layout_digest());
         // A relation of an extension, or one that was dropped at once, needs no dump.
-        if is_same_layout && matches!(conflict, Some(SchemaConflict::Relation(_))) {
+        if is_same_layout && matches!(conflict, Some(SchemaConflict::Relation(..))) {
             return self.finish_migration(&tables, history, conflict);
         }
         let definition =
@@ -82,6 +113,18 @@ impl DatabaseStream {
         self.finish_migration(&new.tables, history, conflict.filter(|_| !has_changed))
     }
 
+    /// Fails if a followed table may have had the unknown name in the transaction `transaction_id`, and has its own
+    /// again. No comparison of the schema would show that.
+    async fn check_renames(&self, view: &SourceView, transaction_id: u32) -> Result<()> {
+        let oids = self.state.file_nodes.keys();
+        let oids =
+            Vec::from_iter(oids.filter(|it| !self.state.history.creator_ids.contains_key(it)));
+        let row = view.client.query_opt(RENAME_QUERY, &[&oids, &transaction_id]).await;
+        row.describe_sql("read production's tables")?.map_or(Ok(()), |row| {
+            Err(to_divergence(format_args!("{} has had another name", row.get::<_, &str>(0))))
+        })
+    }
+
     /// `conflict` is one that no change of the schema explains.
     fn finish_migration(
         &mut self,
@@ -90,7 +133,7 @@ impl DatabaseStream {
         conflict: Option<SchemaConflict>,
     ) -> Result<()> {
         match conflict {
-            Some(SchemaConflict::Relation(name)) => {
+            Some(SchemaConflict::Relation(name, _)) => {
                 history.ignore_relation(name).map_err(to_divergence)?
             }
             Some(SchemaConflict::Mismatch(reason)) => return Err(SnapshotError::Diverged(reason)),
@@ -204,9 +247,10 @@ impl DatabaseStream {
         let (definition, tables) = (&new.definition, Vec::from_iter(&new.tables.schema.tables));
         let unenforced =
             list_unenforced_constraints(&new.view.client, &tables, &self.builder.masker).await?;
-        let added_oids = BTreeSet::from_iter(
-            migration.added_entries.iter().map(|it| definition.objects.entries[it].oid),
-        );
+        let entry_oids =
+            migration.added_entries.iter().map(|it| definition.objects.entries[it].oid);
+        let check_oids = migration.added_checks.values().flatten().map(|check| check.oid);
+        let added_oids = BTreeSet::from_iter(entry_oids.chain(check_oids));
         if let Some(constraint) = unenforced.iter().find(|it| added_oids.contains(&it.oid)) {
             return Err(to_divergence(format_args!("masked rows can violate {}", constraint.name)));
         }
@@ -245,10 +289,16 @@ impl DatabaseStream {
                 script += &self.format_added_column(new, table, column, history).await?;
             }
         }
+        // An entry of grants starts from the owner's defaults.
+        for &oid in &migration.regranted_oids {
+            let name = quote_literal(&new.get_table(oid).name.quote());
+            script += &format!("UPDATE pg_class SET relacl = NULL WHERE oid = {name}::regclass;\n");
+        }
         // A partition that is attached before it has its indexes would get others.
         let is_attachment = |it: &str| ATTACHMENT_KINDS.iter().any(|kind| it.starts_with(kind));
         let is_other = |it: &str| is_added(it) && !is_type(it) && !is_attachment(it);
         script += &definition.format_script(&self.programs, is_other).await?;
+        script += &format_added_checks(new, migration);
         Ok(script
             + &definition
                 .format_script(&self.programs, |it| is_added(it) && is_attachment(it))
@@ -296,9 +346,7 @@ impl DatabaseStream {
                 .or_default()
                 .insert(column.name.clone(), value.clone());
         }
-        let literal = value.map_or("NULL".into(), |text| {
-            format!("E'{}'", text.replace('\\', "\\\\").replace('\'', "''"))
-        });
+        let literal = value.as_deref().map_or("NULL".into(), quote_literal);
         let (alter, name) =
             (format!("ALTER TABLE {}", table.name.quote()), quote_identifier(&column.name));
         let constraint = if is_required { " NOT NULL" } else { "" };

@@ -1,0 +1,11 @@
+# A rename that was undone lost the table's changes (OPERATOR-3)
+
+- **Found by:** a tester (a model), whose part was the operator's tools.
+- **How it showed:** Writes under a table's temporary name were missing from the change log and from later generations, and
+  nothing was reported.
+- **Cause:** The stream has only names. An unknown one was taken for a dropped table's, since the schema had not changed.
+- **Fix:** A rename writes the table's row type. Before a name is ignored, the follower diverges if a followed table's row type is
+  as new as that change. It still misses a temporary name that it already ignores, and a rename back in a transaction that had its
+  ID before the change.
+- **Test:** `tests/cases/runbook/reverted_rename_loses_changes.py`
+- **Cost:** One query for each unknown name. Such a rename costs a reload, like any other.

@@ -1,0 +1,8 @@
+# A restored controller reused a generation's ID (OPERATOR-5)
+
+- **Found by:** a tester (a model), whose part was the operator's tools.
+- **How it showed:** A live run stayed on an ended change log, and its regressions matched.
+- **Cause:** The controller counted from its backup's last ID, and workers know a generation by its ID alone.
+- **Fix:** A generation's marker file has its ID, and a registration asks for a higher one than any on that host. A standby that
+  takes over right after a restore has no markers, and can still reuse one.
+- **Test:** `tests/cases/runbook/restored_controller_reuses_generation_id.py`
