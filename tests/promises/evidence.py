@@ -2,6 +2,7 @@
 
 import itertools
 import json
+from datetime import datetime
 from pathlib import Path
 
 from promises.plan import RUNS, read_plan
@@ -36,6 +37,12 @@ class Evidence:
         self.heartbeats = read_records(directory, "heartbeats.jsonl")
         self.scans = read_records(directory, "scan.jsonl")
         self.commands = read_records(directory, "commands-*.jsonl")
+        self.divergence_times = [
+            datetime.fromisoformat(line.split()[0]).timestamp()
+            for path in directory.rglob("snapshot.log")
+            for line in path.read_text().splitlines()
+            if "the follower has diverged" in line
+        ]
         self.ledger: Json = json.loads(self.get_output("ledger"))
         self.captures = parse_records(self.get_output("export"))
         self.verdicts = {run: parse_records(self.get_output(f"{run}_verdicts")) for run in RUNS}

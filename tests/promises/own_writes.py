@@ -9,10 +9,14 @@ from promises.plan import IDLE_TIMEOUT_SECONDS
 from promises.records import Json
 from promises.shop.service import (
     HISTORY_LENGTH,
+    MIXED_ROWS_PREFIX,
     PRODUCTION_ROWS_PREFIX,
     SANDBOX_ROWS_PREFIX,
     format_step,
 )
+
+# The snapshot node reports the end of its change log within this time, despite its own faults.
+MAX_REPORT_DELAY_SECONDS = 60
 
 
 @dataclass(frozen=True)
@@ -39,20 +43,22 @@ class Probe:
             for write in writes[-HISTORY_LENGTH:]
         ]
 
-    def has_read_continuation(self, production_writes: list[Json]) -> bool:
+    def has_read_continuation(self, production_writes: list[Json], end_times: list[float]) -> bool:
         """Whether it read `production_writes` before some step, and the saved writes from there on.
 
-        A session has such rows after the change log has ended.
+        A session has such rows only if the change log has ended between those two parts. The
+        snapshot node has reported each end at one of `end_times`.
         """
-        saved_writes = self.list_saved_writes()
-        return any(
-            self.actual_steps
-            == self.format_steps(
-                [write for write in production_writes if write["step"] < step]
-                + [write for write in saved_writes if write["step"] >= step]
-            )
-            for step in range(self.request["step"] + 1)
-        )
+        for step in range(self.request["step"] + 1):
+            logged = [write for write in production_writes if write["step"] < step]
+            unlogged = [write for write in self.list_saved_writes() if write["step"] >= step]
+            first_time = [*unlogged, self.request][0]["time"]
+            last_time = logged[-1]["start_time"] if logged else first_time - IDLE_TIMEOUT_SECONDS
+            if self.actual_steps == self.format_steps(logged + unlogged) and any(
+                last_time <= time <= first_time + MAX_REPORT_DELAY_SECONDS for time in end_times
+            ):
+                return True
+        return False
 
 
 def list_probes(evidence: Evidence) -> Iterator[Probe]:
@@ -74,11 +80,11 @@ def list_probes(evidence: Evidence) -> Iterator[Probe]:
                 yield Probe(request, prefix, steps, saved_requests)
 
 
-def count_followed_verdicts(evidence: Evidence) -> int:
-    """Returns how many verdicts of the probes' route the live run gave on production's state."""
+def count_verdicts(evidence: Evidence, stage: str) -> int:
+    """Returns how many verdicts of the probes' route the live run gave at `stage`."""
     routes = json.loads(evidence.get_output("live_report"))["routes"]
     stages = next(route["stages"] for route in routes if route["route"] == "GET /history")
-    return int(stages.get("point_in_time", 0))
+    return int(stages.get(stage, 0))
 
 
 def check_own_writes(evidence: Evidence) -> Iterator[str]:
@@ -94,7 +100,7 @@ def check_own_writes(evidence: Evidence) -> Iterator[str]:
         for verdict in evidence.verdicts["live"]
         if verdict["verdict"] != "inconclusive"
     }
-    probes, row_probe_count = list(list_probes(evidence)), 0
+    probes, row_probe_count, continuation_count = list(list_probes(evidence)), 0, 0
     is_following = evidence.plan.snapshot_method == "follow"
     if not probes:
         yield "no verdict shows what the candidate read"
@@ -108,9 +114,20 @@ def check_own_writes(evidence: Evidence) -> Iterator[str]:
                 if write not in rows and write["id"] in conclusive_ids:
                     yield f"{request['id']} lacks the row of {write['id']}, which has a verdict"
             writes = [row for row in rows if row["step"] < request["step"]]
-        elif not writes or (may_have_production_rows and probe.has_read_continuation(rows)):
+        elif not writes:
             continue
+        elif may_have_production_rows and probe.has_read_continuation(
+            rows, evidence.divergence_times
+        ):
+            continuation_count += probe.prefix == MIXED_ROWS_PREFIX
+            continue
+        elif is_following and probe.prefix == MIXED_ROWS_PREFIX:
+            yield f"{request['id']} read {probe.actual_steps} partly from rows of its sandbox"
+            continue
+        elif may_have_production_rows:
+            writes = [row for row in rows if row["step"] < request["step"]]
         if probe.actual_steps != (expected_steps := probe.format_steps(writes)):
             yield f"{request['id']} read {probe.actual_steps}, expected {expected_steps}"
-    if row_probe_count and row_probe_count > (verdict_count := count_followed_verdicts(evidence)):
-        yield f"{row_probe_count} probes read production's rows, not {verdict_count} or fewer"
+    for count, stage in [(row_probe_count, "point_in_time"), (continuation_count, "session")]:
+        if count and count > (verdict_count := count_verdicts(evidence, stage)):
+            yield f"{count} probes read rows of the stage {stage}, not {verdict_count} or fewer"

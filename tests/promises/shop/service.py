@@ -31,6 +31,7 @@ TAX_CENTS_PER_UNIT = 13
 # A sandbox's sequences start here, so a row with a lower ID is production's.
 MIN_SANDBOX_ID = 1_000_000_000
 PRODUCTION_ROWS_PREFIX, SANDBOX_ROWS_PREFIX = "probed_production", "probed"
+MIXED_ROWS_PREFIX = "probed_mixed"
 
 Json = dict[str, Any]
 IS_CANDIDATE = os.environ.get("SHOP_VERSION") == "candidate"
@@ -126,7 +127,7 @@ class ShopHandler(BaseHTTPRequestHandler):
         is_probe = IS_CANDIDATE and self.path.endswith("probe=yes")
         prefix = SANDBOX_ROWS_PREFIX if is_probe else "plain"
         if is_probe and rows and rows[0][0] < MIN_SANDBOX_ID:
-            prefix = PRODUCTION_ROWS_PREFIX if rows[-1][0] < MIN_SANDBOX_ID else "probed_mixed"
+            prefix = PRODUCTION_ROWS_PREFIX if rows[-1][0] < MIN_SANDBOX_ID else MIXED_ROWS_PREFIX
         steps = [format_step(row[1], is_probe and row[2]) for row in rows[-HISTORY_LENGTH:]]
         return {"writes": " ".join([prefix, *steps])}
 

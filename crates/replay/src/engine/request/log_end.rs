@@ -5,7 +5,7 @@
 
 use std::cell::RefCell;
 
-use shadowtee_capture::{RowChange, RowOperation};
+use shadowtee_capture::{ColumnSchema, RowChange, RowOperation};
 use shadowtee_diff::{EffectSelection, RowDifference};
 use shadowtee_state::State;
 use shadowtee_verdict::Side;
@@ -15,14 +15,17 @@ use crate::engine::SessionMemory;
 use crate::engine::differences::{Date, DatedDifference, generates_key, get_position_after};
 use crate::engine::patch::{Position, get_change, split_difference};
 
+pub(super) fn is_number(column: &ColumnSchema) -> bool {
+    matches!(&*column.type_name, "smallint" | "integer" | "bigint" | "numeric")
+}
+
 /// Returns `change` as other sessions see it without a change log. Every request may change a counter or a time,
 /// and sharing those would execute all requests in series.
 fn get_shared_part(change: &RowChange) -> Option<RowChange> {
     let mut shared = change.clone();
     let values = shared.new_values.iter_mut().zip(&change.old_values);
     for ((new, old), column) in values.zip(&change.table.columns) {
-        let is_number = matches!(&*column.type_name, "smallint" | "integer" | "bigint" | "numeric");
-        if is_number || column.is_key || column.type_name.starts_with("time") {
+        if is_number(column) || column.is_key || column.type_name.starts_with("time") {
             new.clone_from(old);
         }
     }

@@ -2,17 +2,20 @@
 
 use std::cell::RefCell;
 
-use shadowtee_capture::{ColumnSchema, RowChange, RowOperation, TableSchema};
+use shadowtee_capture::{ColumnSchema, RowChange, RowOperation, TableSchema, Timestamp};
 use shadowtee_database::RowLookup;
 use shadowtee_diff::{Caveat, EffectSelection, RowDifference};
 use shadowtee_verdict::{InconclusiveReason, Side};
 
+use super::log_end::is_number;
 use super::{Outcome, RequestReplay};
 use crate::ReplayError;
-use crate::engine::SessionMemory;
-use crate::engine::differences::references::{RowReference, Source, find_key, is_stable};
-use crate::engine::differences::{DatedDifference, generates_key};
+use crate::engine::differences::references::{
+    RowReference, Source, find_key, is_identifier, is_stable,
+};
+use crate::engine::differences::{Date, DatedDifference, generates_key};
 use crate::engine::patch::{get_change, identify_row, identify_table};
+use crate::engine::{Engine, SessionMemory};
 
 /// An engine forgets the migration's values that it has looked up once they are this many.
 const MAX_MIGRATED_VALUE_COUNT: usize = 1 << 16;
@@ -61,6 +64,62 @@ impl RequestReplay<'_> {
                 session.differences.insertions.add_reference(reference);
             }
         }
+    }
+
+    /// The session has kept the writes of `outcome`, which repeats a request on rows that have production's version of
+    /// them. Deletes the rows that production has inserted for it, and subtracts what it has added to numbers again.
+    pub(super) async fn undo_writes_of_production(
+        &self,
+        outcome: &Outcome,
+    ) -> Result<(), ReplayError> {
+        let (Engine { resolver, production, .. }, round) = (self.engine, &outcome.execution.round);
+        let is_logged = |row: &&RowChange| production.read_history(|it| it.is_logged(&row.table));
+        let inserts = round
+            .control
+            .list_rows()
+            .filter(is_logged)
+            .filter(|it| it.operation == RowOperation::Insert);
+        let mut deletes = Vec::from_iter(inserts.filter_map(|insert| {
+            let (table, old_values) = (insert.table.clone(), insert.new_values.clone());
+            let mut difference = RowDifference::Extra(RowChange {
+                old_values,
+                ..RowChange::without_values(table, RowOperation::Delete)
+            });
+            let references =
+                self.session.borrow().differences.insertions.list_references(&mut difference);
+            let key = insert.new_values[find_key(&insert.table)?].as_ref()?;
+            let dated = DatedDifference::new(Date::Commit(Timestamp::MAX), difference, false);
+            references
+                .iter()
+                .any(|it| it.aliases.contains(key))
+                .then_some(DatedDifference { references, ..dated })
+        }));
+        resolver.resolve_differences(production, &mut deletes).await?;
+        let (mut session, rows) =
+            (self.session.borrow_mut(), (&self.rows.patches, self.get_position(&outcome.view)));
+        for &side in Side::ALL {
+            for dated in deletes.iter().filter(|it| it.is_keyed) {
+                session.add_write(side, get_change(&dated.difference), rows);
+            }
+            let updates = round
+                .get_observation(side)
+                .list_rows()
+                .filter(|it| it.operation == RowOperation::Update);
+            let updates = Vec::from_iter(
+                updates.filter(is_logged).filter(|it| !session.has_inserted(side, it)),
+            );
+            for update in updates.into_iter().rev() {
+                let mut inverse =
+                    RowChange { old_values: update.new_values.clone(), ..update.clone() };
+                for (index, column) in update.table.columns.iter().enumerate() {
+                    if is_number(column) && !is_identifier(column) {
+                        inverse.new_values[index].clone_from(&update.old_values[index]);
+                    }
+                }
+                session.add_write(side, &inverse, rows);
+            }
+        }
+        Ok(())
     }
 
     /// Looks up the UUIDs that the candidate has written to added columns among those that it can have read from its
