@@ -23,6 +23,7 @@ mod identifier;
 mod input;
 mod key_coincidence;
 mod map_entries;
+mod own_values;
 mod pair;
 mod pairing;
 mod profile;
@@ -42,8 +43,8 @@ mod write;
 
 pub use body::{DecodeError, Format};
 pub use channel::{
-    CALL_ENCODING, INVALID_SIGNATURE, RowDifference, UNACCEPTED_ENCODING, format_table_name,
-    get_idempotency_key,
+    CALL_ENCODING, INVALID_SIGNATURE, OwnColumn, OwnRow, OwnRows, RowDifference,
+    UNACCEPTED_ENCODING, format_table_name, get_idempotency_key,
 };
 pub use comparator::{Comparator, RunTraits};
 pub use decision::Repetition;

@@ -32,6 +32,8 @@ pub struct SessionIdentifiers {
     pub messages: SessionState,
     /// The keys of rows.
     pub keys: KeyMap,
+    /// How far apart the times can be that the sides read in those requests.
+    pub clock_skew: Duration,
 }
 
 /// One execution of a request on both sides, with nothing else in flight.
@@ -186,8 +188,11 @@ impl Round {
     /// Returns the tolerance for times that the sides have read within `virtual_duration` of the round's start.
     fn get_time_tolerance(&self, virtual_duration: Option<Duration>) -> TimeTolerance {
         let waiting_time = Duration::from_secs(self.production.count_waiting_seconds());
+        let clock_skew = self.identifiers.clock_skew;
         let duration = match virtual_duration {
-            _ if self.is_clock_exact && waiting_time.is_zero() => return TimeTolerance::Nowhere,
+            _ if self.is_clock_exact && waiting_time.is_zero() && clock_skew.is_zero() => {
+                return TimeTolerance::Nowhere;
+            }
             None if !self.is_clock_exact => return TimeTolerance::Everywhere,
             None => waiting_time,
             Some(duration) if self.is_clock_exact => duration.min(waiting_time),
@@ -198,10 +203,17 @@ impl Round {
         let end = capture.header.timestamp;
         let [first_minute, last_minute] =
             [end - capture.latency, end + duration].map(|time| to_unix_seconds(time) / 60);
-        TimeTolerance::Within(ClockSpan { duration, crosses_minute: first_minute != last_minute })
+        let crosses_minute = first_minute != last_minute || !clock_skew.is_zero();
+        TimeTolerance::Within(ClockSpan { duration: duration.max(clock_skew), crosses_minute })
     }
 
-    fn create_pair<'a>(&'a self, scope: &'a Scope, relation: Relation<'a>) -> Pair<'a> {
+    /// Returns [`SessionIdentifiers::clock_skew`] after this round. Sides that have waited equally long add none.
+    pub fn get_next_clock_skew(&self) -> Duration {
+        let latencies = self.virtual_latencies.filter(|[left, right]| left != right);
+        latencies.into_iter().flatten().fold(self.identifiers.clock_skew, Duration::max)
+    }
+
+    pub(crate) fn create_pair<'a>(&'a self, scope: &'a Scope, relation: Relation<'a>) -> Pair<'a> {
         let mut pair = Pair::new(scope, relation, &self.identifiers.messages);
         pair.time_tolerance = self.get_time_tolerance(self.virtual_duration);
         pair.is_alone = true;
@@ -359,23 +371,32 @@ fn has_own_term(deviation: &Deviation, control_deviations: &[Deviation]) -> bool
 }
 
 impl Comparator {
-    fn use_scope<T>(&self, round: &Round, action: impl FnOnce(&Scope) -> T) -> T {
+    pub(crate) fn use_scope<T>(&self, round: &Round, action: impl FnOnce(&Scope) -> T) -> T {
         let capture = &round.production.capture;
         action(&Scope::new(&self.settings, &format_route(capture), capture.header.timestamp))
     }
 
     /// Returns the identifiers of the session after `round`.
     pub fn learn_identifiers(&self, round: &Round) -> SessionIdentifiers {
+        self.extend_identifiers(round.identifiers.clone(), round)
+    }
+
+    /// Returns `known` with the identifiers that `round` has generated.
+    pub fn extend_identifiers(
+        &self,
+        known: SessionIdentifiers,
+        round: &Round,
+    ) -> SessionIdentifiers {
         self.use_scope(round, |scope| {
             let reference = round.compare_with_production(scope, Side::Control);
             let candidate = round.compare_sides(scope);
-            let SessionIdentifiers { mut messages, mut keys } = round.identifiers.clone();
+            let SessionIdentifiers { mut messages, mut keys, clock_skew } = known;
             messages.take_new_serials();
             learn_identifiers(scope, &mut messages, &round.production, &reference, &candidate);
             let serials = messages.take_new_serials();
             mark_coincidences(&mut messages, &round.production.capture.exchange.request, &serials);
             keys.extend(&candidate.new_keys);
-            SessionIdentifiers { messages, keys }
+            SessionIdentifiers { messages, keys, clock_skew }
         })
     }
 

@@ -16,5 +16,6 @@ pub use self::message::{CALL_ENCODING, INVALID_SIGNATURE, UNACCEPTED_ENCODING};
 pub(crate) use self::message::{
     is_call_marker, is_request_count, is_side_only_field, is_unaccepted_encoding,
 };
-pub use self::rows::{RowDifference, format_table_name};
+pub(crate) use self::rows::RowVersions;
+pub use self::rows::{OwnColumn, OwnRow, OwnRows, RowDifference, format_table_name};
 pub(crate) use self::writes::build_write_members;

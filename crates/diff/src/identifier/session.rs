@@ -131,12 +131,29 @@ impl SessionState {
         self.mappings().iter().map(move |it| (it.production(), it.get_shadow_value(side)))
     }
 
-    /// Forgets each identifier whose value in production `is_retained` rejects.
-    pub fn retain_mappings(&mut self, mut is_retained: impl FnMut(&str) -> bool) {
+    /// Iterates over the identifiers that have no namespace, as [`Self::add_values`] takes them.
+    pub fn list_unique_values(&self) -> impl Iterator<Item = [&str; 3]> {
+        let mappings = self.mappings().iter().filter(|it| it.namespace.is_none());
+        mappings.map(|it| [0, 1, 2].map(|column| it.get_value(column)))
+    }
+
+    /// Adds an identifier that is unique by itself.
+    pub fn add_values(&mut self, [production, control, candidate]: &[String; 3]) {
+        self.learn(NewMapping::without_namespace(production, control, candidate));
+    }
+
+    /// Adds a serial key of the table `table_name`, as production, the control and the candidate have it.
+    pub fn add_key(&mut self, table_name: &str, [production, control, candidate]: [&str; 3]) {
+        let mapping = NewMapping::without_namespace(production, control, candidate);
+        self.learn(NewMapping { namespace: Some(Namespace::from_name(table_name)), ..mapping });
+    }
+
+    /// Forgets each identifier whose values in production and in the control `is_retained` rejects.
+    pub fn retain_mappings(&mut self, mut is_retained: impl FnMut(&str, &str) -> bool) {
         let Some(data) = &mut self.0 else { return };
         let (mappings, tags) = (std::mem::take(&mut data.mappings), std::mem::take(&mut data.tags));
         for (mapping, tag) in mappings.into_iter().zip(tags.chunks(TAG_LENGTH)) {
-            if is_retained(mapping.production()) {
+            if is_retained(mapping.production(), mapping.get_shadow_value(Side::Control)) {
                 data.mappings.push(mapping);
                 data.tags.extend(tag);
             } else {

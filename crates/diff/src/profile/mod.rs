@@ -76,6 +76,8 @@ struct FieldProfile {
     fixed_control_test_count: u8,
     /// Whether the candidate's values do not vary. The empty field has that for any field of its route.
     has_fixed_choice: bool,
+    /// Whether it follows from a value that an earlier request has drawn, and so is constant in one request's rounds.
+    is_inherited: bool,
     /// Whether it reports the time that the request took.
     is_duration: bool,
     /// How many new random values the candidate has had.
@@ -216,6 +218,10 @@ impl Profile {
 
     pub fn is_intermittent(&self, route: &str, field: &str) -> bool {
         self.get_field(route, field).is_some_and(|field| field.is_intermittent)
+    }
+
+    pub fn record_inheritance(&mut self, route: &str, field: &str) {
+        self.update_field(route, field, |field| field.is_inherited = true);
     }
 
     pub fn record_intermittence(&mut self, route: &str, field: &str) {

@@ -178,14 +178,15 @@ impl Scope<'_> {
                 if field.has_repeated_value {
                     continue;
                 }
-                findings.needs_second_draw |= field.draw_count < MIN_DRAW_COUNT;
+                findings.needs_second_draw |=
+                    !field.is_inherited && field.draw_count < MIN_DRAW_COUNT;
                 if candidate >= Occurrence::Second {
                     *version += u64::from(candidate == Occurrence::Second);
                     deviation.kind = DifferenceKind::Reused;
                     return true;
                 }
             }
-            if inputs == Inputs::Equal {
+            if inputs == Inputs::Equal && !field.is_inherited {
                 findings.noise.push(Noise { has_known_term, ..deviation.clone().into() });
             }
             self.add_noise(deviation.channel, &deviation.field);

@@ -22,7 +22,7 @@ pub(crate) use self::attachment::Attachment;
 pub(super) use self::fetch::precedes_differences;
 use self::references::RowReference;
 use super::commits::Counterparts;
-use super::own_identifiers::list_generated_values;
+use super::own_identifiers::Writes;
 use super::pair::Execution;
 use super::patch::{Position, RowPatch, get_change, split_difference};
 
@@ -213,7 +213,9 @@ pub(super) fn list_differences(
     let (capture, mut differences) = (&round.production.capture, Vec::new());
     let response = capture.header.timestamp;
     let get_timestamp = |index| Some(history.get_transaction(index)?.timestamp);
-    let generated_values = LazyCell::new(|| list_generated_values(history, round, counterparts));
+    let writes =
+        Writes { comparator, history, round, effects: &EffectSelection::All, counterparts };
+    let own_write = LazyCell::new(|| writes.find_own_write());
     let mut parts = compare_parts(comparator, (execution, effects), &counterparts.keys);
     for (effects, mut difference) in
         parts.iter_mut().flat_map(|(effects, found)| repeat(&*effects).zip(found.drain(..)))
@@ -221,8 +223,9 @@ pub(super) fn list_differences(
         // The candidate's own row may refer to another by a value that is not that row's key.
         if let RowDifference::Extra(change) = &mut difference {
             for value in change.new_values.iter_mut().flatten() {
-                let pair = generated_values.iter().find(|pair| pair.0 == *value);
-                pair.inspect(|pair| value.clone_from(&pair.1));
+                if let Some(values) = own_write.list_random_values().find(|it| it[2] == value) {
+                    *value = values[0].into();
+                }
             }
         }
         let index = find_commit((execution, effects), &get_change(&difference).table, counterparts);

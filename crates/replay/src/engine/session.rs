@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use foldhash::{HashMap, HashSet};
 use shadowtee_capture::{CaptureId, RowChange, RowOperation, Timestamp};
-use shadowtee_diff::{Production, SessionIdentifiers};
+use shadowtee_diff::SessionIdentifiers;
 use shadowtee_state::{ChangeHistory, PatchOperation};
 use shadowtee_verdict::{InconclusiveReason, Side};
 
@@ -16,19 +16,16 @@ use super::execution_reads::ExecutionReads;
 use super::fallback::SnapshotSession;
 use super::keys::SessionKeys;
 use super::notices::EarlyResult;
-use super::own_identifiers::DerivedValues;
+use super::own_identifiers::OwnValues;
 use super::patch::{Patch, Position, RowId, identify_row};
 use super::pending::PendingRequests;
 use super::pool::Processes;
 use super::search::CommitClaims;
 use super::shared_rows::SharedRows;
-use super::words::list_request_texts;
 use crate::credentials::SignatureChoice;
 
 /// Each execution loads all of a session's rows, so this bounds its cost as well as its memory.
 const MAX_ROW_COUNT: usize = 4096;
-/// How many requests' derived values a session keeps, both in use and unused.
-const MAX_DERIVED_COUNT: usize = 32;
 const MAX_SIGNATURE_COUNT: usize = 256;
 
 /// Where a session's requests have left something in the memory of a service.
@@ -62,9 +59,8 @@ pub(crate) struct SessionMemory {
     pub(super) keys: SessionKeys,
     /// The identifiers that the sides generated and that production's rows do not replace.
     pub(super) identifiers: SessionIdentifiers,
-    /// What the sides derived from those, until a request turns out to need it.
-    pub(super) unused_values: Vec<DerivedValues>,
-    pub(super) used_values: Vec<DerivedValues>,
+    /// What the sides wrote where production's rows have other values.
+    pub(super) own_values: OwnValues,
     /// How many values of each sequence's reserved range its patches may hold.
     pub(super) sequence_offset: u64,
     /// How many of its requests have added late writes after it had continued.
@@ -120,16 +116,6 @@ impl SessionMemory {
         };
     }
 
-    /// Puts into the sides' rows what they derived from the identifiers that `request` has. Returns whether
-    /// there was any.
-    pub(super) fn use_derived_values(&mut self, request: &Production) -> bool {
-        let (texts, old_count) = (list_request_texts(request), self.used_values.len());
-        let is_sent = |value: &String| texts.iter().any(|text| text.contains(value));
-        let used = self.unused_values.extract_if(.., |it| it.identifiers.iter().any(is_sent));
-        self.used_values.extend(used);
-        self.used_values.len() > old_count
-    }
-
     /// Returns the memory with which to repeat the session from its first request.
     pub(super) fn create_for_repetition(&self) -> Self {
         let (differences, sequence_offset) = (self.differences.clone(), self.sequence_offset);
@@ -137,7 +123,15 @@ impl SessionMemory {
         let sequence_offset = if differences.patch.row_count() > 0 { sequence_offset } else { 0 };
         let (signatures, has_incomplete_recording) =
             (self.signatures.clone(), self.has_incomplete_recording);
+        // The repetition of an old request has no counterpart in production's rows, and so cannot replace these.
+        let (own_values, mut identifiers) =
+            (self.own_values.clone(), SessionIdentifiers::default());
+        identifiers.messages.clone_from(&self.identifiers.messages);
+        (identifiers.messages)
+            .retain_mappings(|it, _| own_values.has_identifier(it) || own_values.has_token(it));
         Self {
+            own_values,
+            identifiers,
             differences,
             sequence_offset,
             signatures,
@@ -191,10 +185,7 @@ impl SessionMemory {
         rows: &[Patch; 2],
         position: Position,
     ) -> Vec<PatchOperation> {
-        let side = side as usize;
-        let mut operations = rows[side].list_operations(&self.writes[side], position);
-        operations.extend(self.used_values.iter().flat_map(|it| it.operations[side].clone()));
-        operations
+        rows[side as usize].list_operations(&self.writes[side as usize], position)
     }
 
     /// Whether two results of [`Self::collect_rows`] are the same at `position` for an execution with `reads`.
@@ -208,18 +199,6 @@ impl SessionMemory {
             let (index, is_relevant) = (side as usize, |it: &_| reads.may_depend_on(side, it));
             rows[index].has_same_rows(&other[index], (&self.writes[index], position), is_relevant)
         })
-    }
-
-    /// Returns the keys that differ between production's rows and the control's.
-    pub(super) fn list_own_keys(&self) -> Vec<(String, String)> {
-        self.used_values.iter().flat_map(|values| values.keys.clone()).collect()
-    }
-
-    pub(super) fn add_derived_values(&mut self, values: DerivedValues) {
-        self.unused_values.extend((!values.operations[0].is_empty()).then_some(values));
-        for values in [&mut self.unused_values, &mut self.used_values] {
-            values.drain(..values.len().saturating_sub(MAX_DERIVED_COUNT));
-        }
     }
 
     /// Whether the session has inserted the row that `change` of `side` writes.
@@ -244,8 +223,13 @@ impl SessionMemory {
 
     /// Returns what to commit with the verdict of the request that ended at `time`.
     pub(super) fn take_attachment(&mut self, time: Timestamp) -> Option<Attachment> {
+        let (own_writes, stored_from) =
+            (self.own_values.take_unsaved(time), &mut self.differences.stored_from);
+        if !own_writes.is_empty() {
+            *stored_from = Some(stored_from.map_or(time, |first| first.min(time)));
+        }
         let attachment = self.differences.take_attachment(time)?;
-        Some(Attachment { sequence_offset: self.sequence_offset, ..attachment })
+        Some(Attachment { sequence_offset: self.sequence_offset, own_writes, ..attachment })
     }
 
     pub(super) fn add_early_results(&mut self, results: Vec<Rc<EarlyResult>>) {
@@ -275,7 +259,7 @@ impl SessionMemory {
 
     /// Forgets what a restoration from all of its requests rebuilds.
     pub(super) fn forget_rows(&mut self) {
-        (self.differences, self.writes, self.identifiers) = Default::default();
+        (self.differences, self.writes, self.identifiers, self.own_values) = Default::default();
         (self.has_inexpressible_write, self.placement.is_incomplete) = (false, true);
     }
 
@@ -283,8 +267,11 @@ impl SessionMemory {
     pub(super) fn restore_attachments(
         &mut self,
         (shared, history): (&SharedRows, &ChangeHistory),
-        attachments: Vec<Attachment>,
+        mut attachments: Vec<Attachment>,
     ) {
+        for write in attachments.iter_mut().flat_map(|it| it.own_writes.drain(..)) {
+            self.own_values.restore_write(write, &mut self.identifiers.messages);
+        }
         let offsets = attachments.iter().map(|it| it.sequence_offset);
         self.sequence_offset = offsets.fold(self.sequence_offset, u64::max);
         self.differences.restore_attachments((shared, history), attachments);

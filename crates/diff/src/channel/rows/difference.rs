@@ -7,7 +7,7 @@ use shadowtee_capture::{ColumnValue, RowChange, RowOperation};
 use shadowtee_verdict::DifferenceKind;
 
 use super::fold::Row;
-use super::{list_added_values, list_common_columns};
+use super::{is_numeric, list_added_values, list_common_columns};
 use crate::pair::Pair;
 use crate::profile::{Inputs, ReuseCheck};
 
@@ -104,7 +104,10 @@ impl Pair<'_> {
                 !findings.deviations.is_empty() || !self.scope.notes.take().used_rules.is_empty();
             let old_values = (control.get_old_value(left), candidate.get_old_value(right));
             let is_written = old_values != (control.get_value(left), candidate.get_value(right));
-            if is_different || (is_written && old_values.0 != old_values.1) {
+            // Two random values end no earlier difference, and each side keeps its own as an `OwnRow`.
+            let is_noise =
+                control.get_value(left) != candidate.get_value(right) && !is_numeric(column);
+            if is_different || (is_written && old_values.0 != old_values.1 && !is_noise) {
                 indexes.push((Some(left), right));
             }
         }

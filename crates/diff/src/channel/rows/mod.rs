@@ -5,6 +5,8 @@
 
 mod difference;
 mod fold;
+mod key_order;
+mod own_rows;
 mod similarity;
 
 use std::borrow::Cow;
@@ -16,6 +18,8 @@ use shadowtee_verdict::{Channel, DifferenceKind};
 pub use self::difference::RowDifference;
 pub use self::fold::format_table_name;
 use self::fold::{Row, fold_changes};
+pub(crate) use self::own_rows::RowVersions;
+pub use self::own_rows::{OwnColumn, OwnRow, OwnRows};
 use self::similarity::{TableKeys, find_parent_keys, hash_children};
 use crate::body::parse_json;
 use crate::pair::{MIN_DISTINCTIVE_LENGTH, Pair, Relation};

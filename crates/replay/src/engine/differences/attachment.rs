@@ -8,6 +8,7 @@ use shadowtee_diff::RowDifference;
 
 use super::{Date, DatedDifference};
 use crate::context::RunContext;
+use crate::engine::own_identifiers::OwnWrite;
 
 const FORMAT_VERSION: u8 = 2;
 /// The log refuses a commit above 48 MiB, and a commit also has up to 4 MiB of other requests.
@@ -30,6 +31,7 @@ pub(crate) struct Attachment {
     pub resolved_keys: Vec<(u64, String)>,
     /// Present if it belongs to no request, and has all of the run's shared differences through this time.
     pub checkpoint_time: Option<Timestamp>,
+    pub(in crate::engine) own_writes: Vec<OwnWrite>,
 }
 
 #[derive(Deserialize)]
@@ -61,6 +63,7 @@ impl Attachment {
     /// Returns one with the contents of both. `later` was taken for the same request.
     pub fn merge(mut self, later: Self) -> Self {
         self.differences.extend(later.differences);
+        self.own_writes.extend(later.own_writes);
         self.diverged_tables.extend(later.diverged_tables);
         self.resolved_keys.extend(later.resolved_keys);
         self.partial_requests.extend(later.partial_requests);
@@ -73,6 +76,7 @@ impl Attachment {
     pub fn has_changes(&self) -> bool {
         self.is_incomplete
             || !self.differences.is_empty()
+            || !self.own_writes.is_empty()
             || !self.diverged_tables.is_empty()
             || !self.partial_requests.is_empty()
     }
@@ -90,9 +94,11 @@ impl Attachment {
             bytes.extend(
                 zstd::bulk::compress(&plain, COMPRESSION_LEVEL).expect("the level is valid"),
             );
-            if bytes.len() <= max_bytes || self.differences.is_empty() {
+            if bytes.len() <= max_bytes || self.differences.is_empty() && self.own_writes.is_empty()
+            {
                 return bytes;
             }
+            self.own_writes.clear();
             let has_private_differences = self.differences.iter().any(|it| !it.is_shared);
             self.differences.retain(|it| it.is_shared && has_private_differences);
             self.is_incomplete = true;

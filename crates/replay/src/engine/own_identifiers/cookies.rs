@@ -1,7 +1,6 @@
-//! Finds the cookies that only encode identifiers which production's rows have. It does no I/O.
+//! Finds the cookies that only encode stored identifiers. It does no I/O.
 //!
-//! A side's own version of such a cookie is valid only in the process that has cached it, since no state has its
-//! identifiers.
+//! If a repetition omits the rows with those identifiers, its cookie is valid only in the process that has cached it.
 
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use serde_json::{Map, Value};

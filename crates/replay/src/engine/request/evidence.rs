@@ -6,6 +6,7 @@ use super::session_rows::LoadedRows;
 use super::{Outcome, RequestReplay};
 use crate::ReplayError;
 use crate::engine::keys::KeyView;
+use crate::engine::own_identifiers::ValueSource;
 use crate::engine::pair::Execution;
 use crate::engine::pool::AllowedHistory;
 use crate::engine::search::View;
@@ -15,6 +16,7 @@ use crate::request::PreparedRequest;
 /// What an execution gets from its [`RequestReplay`], beside its view.
 struct Inputs {
     identifiers: SessionIdentifiers,
+    value_source: ValueSource,
     prepared: PreparedRequest,
     keys: KeyView,
     rows: LoadedRows,
@@ -51,6 +53,7 @@ impl RequestReplay<'_> {
             view: view.clone(),
             inputs: Inputs {
                 identifiers: self.identifiers.clone(),
+                value_source: self.value_source,
                 prepared: self.prepared.clone(),
                 keys: self.keys.clone(),
                 rows: self.rows.clone(),
@@ -63,6 +66,7 @@ impl RequestReplay<'_> {
 
     fn swap_inputs(&mut self, inputs: &mut Inputs) {
         std::mem::swap(&mut self.identifiers, &mut inputs.identifiers);
+        std::mem::swap(&mut self.value_source, &mut inputs.value_source);
         std::mem::swap(&mut self.prepared, &mut inputs.prepared);
         std::mem::swap(&mut self.keys, &mut inputs.keys);
         std::mem::swap(&mut self.rows, &mut inputs.rows);

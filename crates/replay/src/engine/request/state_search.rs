@@ -82,7 +82,7 @@ impl RequestReplay<'_> {
                     .claims
                     .list_others(round.production.capture.header.id, view.state),
                 likely_indexes: &view.key_sources,
-                own_keys: session.list_own_keys(),
+                own_keys: session.own_values.list_own_keys(),
             }
             .find_counterparts(|index| {
                 index < execution.own_effect_count && !execution.job_indexes.contains(&index)
