@@ -3,7 +3,11 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use shadowtee_capture::TableSchema;
 use shadowtee_config::{CompareRule, RuleAction};
+
+use crate::channel::format_table_name;
+use crate::comparator::Comparator;
 
 /// Whether all of `text` matches `pattern`, in which `*` matches any text, and `\*` an asterisk.
 pub fn matches_pattern(pattern: &str, text: &str) -> bool {
@@ -85,9 +89,48 @@ impl Rules {
     }
 }
 
+impl Comparator {
+    /// Whether a rule can cover a difference in a row of `table`, on any route.
+    pub fn has_table_rule(&self, table: &TableSchema) -> bool {
+        self.settings.rules.list_fields().any(|pattern| may_cover_table(pattern, table))
+    }
+}
+
+fn may_cover_table(pattern: &str, table: &TableSchema) -> bool {
+    let name = format_table_name(table);
+    // A wildcard can continue with any field in a document.
+    let prefix = pattern.split_once('*').map(|parts| parts.0);
+    let operations = ["", " insert", " update", " delete", " truncate"];
+    operations.iter().any(|operation| matches_pattern(pattern, &format!("{name}{operation}")))
+        || table.columns.iter().any(|column| {
+            let field = format!("{name}.{}", column.name);
+            matches_pattern(pattern, &field)
+                || pattern.strip_prefix(&field).is_some_and(|rest| rest.starts_with(['.', '[']))
+                || column.type_name.starts_with("json")
+                    && prefix.is_some_and(|it| field.starts_with(it))
+        })
+}
+
 #[cfg(test)]
 mod tests {
+    use shadowtee_capture::ColumnSchema;
+
     use super::*;
+
+    #[test]
+    fn a_rule_covers_a_table_only_through_one_of_its_fields() {
+        let columns = [("status", "text"), ("tags", "jsonb")].map(|(name, type_name)| {
+            ColumnSchema { name: name.into(), type_name: type_name.into(), ..Default::default() }
+        });
+        let (schema, name) = ("public".into(), "dishes".into());
+        let table = TableSchema { schema, name, columns: columns.into(), ..Default::default() };
+        for pattern in ["dishes", "dishes insert", "*.status", "dishes.tags.hot", "*.hot"] {
+            assert!(may_cover_table(pattern, &table), "{pattern}");
+        }
+        for pattern in ["body.status", "status", "header.*", "orders.*", "dishes.price"] {
+            assert!(!may_cover_table(pattern, &table), "{pattern}");
+        }
+    }
 
     #[test]
     fn a_star_matches_any_text_but_parts_do_not_overlap() {
