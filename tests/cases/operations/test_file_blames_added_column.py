@@ -2,8 +2,8 @@
 
 Trigger: the candidate's migration adds `items.total_cents`, which it writes and reads correctly. A staff session
 creates the rows, and only the session that reads them is exported. Every request of the run matches.
-Expected: no mismatch. A run gives such a read without a writer `not_reproduced`.
-Cause: a test has no `difference_feed`, so `check_late_rows` returned before `check_unknown_rows`.
+Expected: the file has the staff session too, and every request of the test matches.
+Cause: a test had no check for a missing writer, and `export` added none.
 With --control, the staff session is exported too.
 """
 
@@ -57,8 +57,8 @@ def test_case(cluster):
     arguments = [f"--session={session}" for session in sessions]
     print(cluster.run_command("export", *arguments, "--all-tables", "--output", "sample"))
     verdicts = json.loads(cluster.run_command("test", "sample", "--json"))["verdicts"]
-    return run_outcomes == {"match": 3} and verdicts["mismatch"] == 0, (
-        f"expected: no mismatch; actual: {run_outcomes} in the run, {verdicts} in the test"
+    return run_outcomes == {"match": 3} and verdicts["match"] == 6, (
+        f"expected: 6 matches; actual: {run_outcomes} in the run, {verdicts} in the test"
     )
 
 

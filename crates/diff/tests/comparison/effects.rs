@@ -73,6 +73,21 @@ fn a_row_that_only_the_candidate_inserts_refers_to_productions_key() {
 }
 
 #[test]
+fn an_extra_row_that_precedes_the_paired_one_gets_the_key_which_that_one_vacates() {
+    let control = [("events", "", "id=1000000001,kind=paid,total=5")];
+    let candidate = [
+        ("events", "", "id=1000000001,kind=checked,total=0"),
+        ("events", "", "id=1000000002,kind=paid,total=5"),
+        ("notes", "", "id=1000000001,event_id=1000000001"),
+        ("notes", "", "id=1000000002,event_id=1000000002"),
+    ];
+    assert_eq!(
+        list_patches(&control, &candidate),
+        ["+notes: 1000000001,1000000002", "+notes: 1000000002,7", "+events: 1000000002,checked,0"]
+    );
+}
+
+#[test]
 fn another_set_of_rows_is_missing_and_extra_rows() {
     assert_eq!(list_patches(&[("orders", "", "id=1,total=5")], &[]), ["-orders: 1,5"]);
     assert_eq!(list_patches(&[("items", "id=1", "")], &[]), ["-items: 1"]);

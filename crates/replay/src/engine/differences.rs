@@ -6,6 +6,7 @@
 mod attachment;
 mod fetch;
 pub(super) mod references;
+mod shared_read;
 
 use std::cell::LazyCell;
 use std::iter::repeat;
@@ -21,10 +22,11 @@ use shadowtee_verdict::Side;
 pub(crate) use self::attachment::Attachment;
 pub(super) use self::fetch::precedes_differences;
 use self::references::RowReference;
+pub(crate) use self::shared_read::SharedRead;
 use super::commits::Counterparts;
 use super::own_identifiers::Writes;
 use super::pair::Execution;
-use super::patch::{Position, RowPatch, get_change, split_difference};
+use super::patch::{Position, RowPatch, get_change, list_counter_columns, split_difference};
 
 /// More late transactions of one request take effect together.
 const MAX_LATE_PART_COUNT: usize = 16;
@@ -61,6 +63,7 @@ pub(super) struct DatedDifference {
 impl DatedDifference {
     pub fn new(date: Date, difference: RowDifference, is_shared: bool) -> Self {
         Self {
+            counter_columns: Some(list_counter_columns(&difference)),
             date,
             difference,
             is_shared,
@@ -68,7 +71,6 @@ impl DatedDifference {
             origin: 0,
             base: None,
             references: Vec::new(),
-            counter_columns: None,
         }
     }
 }
@@ -202,12 +204,14 @@ fn find_commit(
 
 /// Returns what the candidate wrote differently from the control in the `effects` of `execution`, which ran on `state`.
 /// Other sessions see a column that the candidate has added, and the rest only if the request `has_passed`.
+/// `complete` returns what a patch needs for the differences of some of those effects.
 pub(super) fn list_differences(
     comparator: &Comparator,
     history: &ChangeHistory,
     (execution, effects, state): (&Execution, &EffectSelection, State),
     counterparts: &Counterparts,
     has_passed: bool,
+    complete: impl Fn(&EffectSelection, Vec<RowDifference>) -> Vec<RowDifference>,
 ) -> Vec<(Position, DatedDifference)> {
     let round = &execution.round;
     let (capture, mut differences) = (&round.production.capture, Vec::new());
@@ -217,9 +221,9 @@ pub(super) fn list_differences(
         Writes { comparator, history, round, effects: &EffectSelection::All, counterparts };
     let own_write = LazyCell::new(|| writes.find_own_write());
     let mut parts = compare_parts(comparator, (execution, effects), &counterparts.keys);
-    for (effects, mut difference) in
-        parts.iter_mut().flat_map(|(effects, found)| repeat(&*effects).zip(found.drain(..)))
-    {
+    for (effects, mut difference) in parts.iter_mut().flat_map(|(effects, found)| {
+        repeat(&*effects).zip(complete(effects, std::mem::take(found)))
+    }) {
         // The candidate's own row may refer to another by a value that is not that row's key.
         if let RowDifference::Extra(change) = &mut difference {
             for value in change.new_values.iter_mut().flatten() {

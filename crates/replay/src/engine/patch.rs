@@ -4,8 +4,10 @@ mod row;
 mod row_history;
 #[cfg(test)]
 mod tests;
+mod trigger_effects;
 
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
@@ -13,8 +15,12 @@ use shadowtee_capture::{RowChange, RowOperation, TableSchema, Timestamp};
 use shadowtee_diff::RowDifference;
 use shadowtee_state::{PatchOperation, State};
 
-pub(super) use self::row::{RowPatch, get_row_values, has_key};
+pub(super) use self::row::{RowPatch, get_row_values, has_key, subtract_values};
 use self::row_history::RowHistory;
+pub(super) use self::trigger_effects::{AppliedTransaction, subtract_trigger_effects};
+
+/// The most memory of one patch. Each execution of a session loads all of its rows, so this also bounds that cost.
+pub(super) const MAX_PATCH_BYTES: usize = 128 << 20;
 
 /// A hash of a row's table and key. Without a key, it covers all values.
 pub(super) type RowId = u64;
@@ -34,6 +40,8 @@ pub(super) struct Position {
 pub(super) struct Patch {
     rows: HashMap<RowId, RowHistory>,
     next_sequence: u64,
+    /// That of the newest version of each row.
+    byte_count: usize,
 }
 
 pub(super) fn identify_table(table: &TableSchema) -> TableId {
@@ -55,18 +63,59 @@ pub(super) fn identify_row(change: &RowChange) -> RowId {
     FixedState::default().hash_one((&table.schema, &table.name, key))
 }
 
-/// Returns `change` as a delete and an insert if it makes its row another row.
-fn split_change(change: RowChange) -> Vec<RowChange> {
-    let (table, has_key) = (&change.table, has_key(&change.table));
-    let mut values = table.columns.iter().zip(change.old_values.iter().zip(&change.new_values));
-    if !values.any(|(column, (old, new))| old != new && (column.is_key || !has_key)) {
-        let is_unchanged = !has_key && change.operation == RowOperation::Update;
-        return if is_unchanged { Vec::new() } else { vec![change] };
+/// Lists the names of the columns whose write in `difference` is an increment.
+pub(super) fn list_counter_columns(difference: &RowDifference) -> Vec<String> {
+    let columns = get_change(difference).table.columns.iter();
+    columns.filter(|column| column.is_counter).map(|column| column.name.clone()).collect()
+}
+
+/// Declares that the writes of `difference` are increments in the columns whose names `is_counter` accepts.
+pub(super) fn mark_counter_columns(
+    difference: &mut RowDifference,
+    is_counter: impl Fn(&str) -> bool,
+) {
+    let (RowDifference::Missing(change)
+    | RowDifference::Extra(change)
+    | RowDifference::Columns { candidate: change, .. }) = difference;
+    for index in 0..change.table.columns.len() {
+        if subtract_values(change, index).is_some() && is_counter(&change.table.columns[index].name)
+        {
+            Arc::make_mut(&mut change.table).columns[index].is_counter = true;
+        }
     }
+}
+
+/// Returns the update `change` as a delete and an insert.
+pub(super) fn split_update(change: RowChange) -> [RowChange; 2] {
     let RowChange { table, old_values, new_values, .. } = change;
     let delete = RowChange::without_values(table.clone(), RowOperation::Delete);
     let insert = RowChange::without_values(table, RowOperation::Insert);
-    vec![RowChange { old_values, ..delete }, RowChange { new_values, ..insert }]
+    [RowChange { old_values, ..delete }, RowChange { new_values, ..insert }]
+}
+
+/// Returns `change` as a delete and an insert if it makes its row another row.
+fn split_change(change: RowChange) -> Vec<RowChange> {
+    if change.changes_identity() {
+        return split_update(change).into();
+    }
+    let is_unchanged = !has_key(&change.table) && change.operation == RowOperation::Update;
+    if is_unchanged { Vec::new() } else { vec![change] }
+}
+
+/// Lists the columns in which the row after `candidate` differs from production's: those at `indexes`, the added
+/// ones, and those that differed before.
+fn list_own_columns(
+    [control, candidate]: [&RowChange; 2],
+    indexes: &[(Option<usize>, usize)],
+) -> Vec<(Option<usize>, usize)> {
+    let columns = candidate.table.columns.iter().enumerate().map(|(index, column)| {
+        (control.table.columns.iter().position(|other| other.name == column.name), index)
+    });
+    let is_own = |pair @ &(left, right): &(Option<usize>, usize)| {
+        indexes.contains(pair)
+            || left.is_none_or(|left| control.old_values[left] != candidate.old_values[right])
+    };
+    columns.filter(is_own).collect()
 }
 
 /// Returns equivalent differences, each of which concerns one row.
@@ -82,6 +131,17 @@ pub(super) fn split_difference(difference: RowDifference) -> Vec<RowDifference> 
             let missing = split(control, RowDifference::Missing);
             missing.chain(split(candidate, RowDifference::Extra)).collect()
         }
+        // The row's differences move to its new key.
+        RowDifference::Columns { control, candidate, indexes } if candidate.changes_identity() => {
+            let indexes = [Vec::new(), list_own_columns([&control, &candidate], &indexes)];
+            let changes = split_update(control).into_iter().zip(split_update(candidate));
+            let to_difference = |((control, candidate), indexes)| RowDifference::Columns {
+                control,
+                candidate,
+                indexes,
+            };
+            changes.zip(indexes).map(to_difference).collect()
+        }
         difference => vec![difference],
     }
 }
@@ -89,6 +149,28 @@ pub(super) fn split_difference(difference: RowDifference) -> Vec<RowDifference> 
 impl Patch {
     pub fn row_count(&self) -> usize {
         self.rows.len()
+    }
+
+    /// Whether it has reached [`MAX_PATCH_BYTES`].
+    pub fn is_full(&self) -> bool {
+        self.byte_count >= MAX_PATCH_BYTES
+    }
+
+    /// Iterates over the rows of `table`, each with the differences that make it equal to production's.
+    pub fn list_resets(&self, table: TableId) -> impl Iterator<Item = (RowId, Vec<RowDifference>)> {
+        self.rows.iter().filter_map(move |(&id, row)| {
+            let patch = row.get_newest_patch();
+            (identify_table(&patch.get_row()?.table) == table).then(|| (id, patch.list_resets()))
+        })
+    }
+
+    /// Whether the row `id` has a difference that production's rows before `state` lack. Only those after the last
+    /// horizon count.
+    pub fn has_difference_since(&self, id: RowId, state: State) -> bool {
+        self.rows
+            .get(&id)
+            .and_then(RowHistory::get_last_position)
+            .is_some_and(|it| it.state >= state)
     }
 
     pub fn has_row(&self, id: RowId) -> bool {
@@ -125,17 +207,21 @@ impl Patch {
         operations
     }
 
-    fn get_or_insert_row(&mut self, id: RowId) -> &mut RowHistory {
-        self.rows.entry(id).or_insert_with(|| {
+    /// Calls `edit` with the row `id`, which it adds if necessary.
+    fn edit_row(&mut self, id: RowId, edit: impl FnOnce(&mut RowHistory)) {
+        let row = self.rows.entry(id).or_insert_with(|| {
             self.next_sequence += 1;
             RowHistory::new(self.next_sequence)
-        })
+        });
+        self.byte_count -= row.get_newest_patch().count_bytes();
+        edit(row);
+        self.byte_count += row.get_newest_patch().count_bytes();
     }
 
     /// Replaces the row `id` with that of `source`, if that has one.
     pub fn copy_row(&mut self, source: &Self, id: RowId) {
         if let Some(source) = source.rows.get(&id) {
-            self.get_or_insert_row(id).copy_from(source);
+            self.edit_row(id, |row| row.copy_from(source));
         }
     }
 
@@ -146,7 +232,7 @@ impl Patch {
 
     /// Gives the row `id` the fold `patch` at every position.
     pub fn set_row(&mut self, id: RowId, patch: RowPatch) {
-        self.get_or_insert_row(id).reset(patch);
+        self.edit_row(id, |row| row.reset(patch));
     }
 
     /// Whether [`Self::list_operations`] has the same result for `other`, apart from the order and the operations
@@ -171,7 +257,8 @@ impl Patch {
     }
 
     pub fn remove_row(&mut self, id: RowId) {
-        self.rows.remove(&id);
+        let row = self.rows.remove(&id);
+        self.byte_count -= row.map_or(0, |row| row.get_newest_patch().count_bytes());
     }
 
     /// Folds the differences that every execution from `horizon` on sees.
@@ -191,7 +278,7 @@ impl Patch {
             let patch = source.map(|row| row.get_patch(position).clone()).unwrap_or_default();
             match patch.add_difference(&difference) {
                 RowPatch::Equal if !loaded.has_row(id) => self.remove_row(id),
-                patch => self.get_or_insert_row(id).reset(patch),
+                patch => self.edit_row(id, |row| row.reset(patch)),
             }
         }
     }
@@ -204,7 +291,7 @@ impl Patch {
         {
             return false;
         }
-        self.get_or_insert_row(id).add_difference(position, difference);
+        self.edit_row(id, |row| row.add_difference(position, difference));
         true
     }
 }

@@ -24,8 +24,6 @@ use super::search::CommitClaims;
 use super::shared_rows::SharedRows;
 use crate::credentials::SignatureChoice;
 
-/// Each execution loads all of a session's rows, so this bounds its cost as well as its memory.
-const MAX_ROW_COUNT: usize = 4096;
 const MAX_SIGNATURE_COUNT: usize = 256;
 
 /// Where a session's requests have left something in the memory of a service.
@@ -214,7 +212,7 @@ impl SessionMemory {
         (rows, position): (&[Patch; 2], Position),
     ) {
         let patch = &mut self.writes[side as usize];
-        self.has_inexpressible_write |= patch.row_count() >= MAX_ROW_COUNT
+        self.has_inexpressible_write |= patch.is_full()
             || matches!(change.operation, RowOperation::Truncate | RowOperation::Omitted);
         if !self.has_inexpressible_write {
             patch.add_write(change, &rows[side as usize], position);

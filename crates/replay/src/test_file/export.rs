@@ -1,7 +1,7 @@
 //! Creates a test file from sessions of a run.
 //!
-//! The sessions are executed three times: by the control with the masking key, by the run's candidate, and by
-//! the control on the finished file alone.
+//! The sessions are executed by the run's candidate until they lack no other session's writes, by the control with the
+//! masking key, and by the control on the finished file alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -11,18 +11,23 @@ use shadowtee_capture::{Capture, CaptureId, SessionId, Timestamp};
 use shadowtee_cluster::{Generation, Run};
 use shadowtee_config::{Config, WorkerConfig};
 use shadowtee_database::{ExtractSelection, SnapshotExtract};
+use shadowtee_diff::Production;
 use shadowtee_rpc::Transport;
-use shadowtee_verdict::VerdictKind;
+use shadowtee_verdict::{InconclusiveReason, VerdictKind};
 
 use super::format::MAX_FILE_BYTES;
 use super::replay::{Pass, TableReads};
 use super::tokens::{TokenRecorder, TokenTable};
+use super::writers::fetch_writer_sessions;
 use super::{Origin, StoredRequest, TestFile, TestFileError, Traffic, replay_test_file};
 use crate::context::RunContext;
 use crate::debug::{fetch_sessions, load_shared_recordings};
-use crate::engine::RequestResult;
+use crate::engine::{RequestResult, SharedRead};
 use crate::intake::RecordedRequest;
 use crate::{Host, ReplayError};
+
+/// How often writers are added. Their own sessions can read what further ones have written.
+const MAX_WRITER_DEPTH: usize = 3;
 
 /// What [`export_sessions`] exports.
 pub struct ExportRequest {
@@ -44,6 +49,8 @@ pub struct Export {
     pub file: TestFile,
     /// How many of its requests are mismatches of the run's candidate.
     pub mismatch_count: usize,
+    /// How many sessions were added because they have written what the selected ones read.
+    pub writer_count: usize,
     /// The tables that a request read and the file cannot have. Each session ends before its first such request.
     pub unexportable_tables: BTreeSet<String>,
 }
@@ -63,7 +70,7 @@ pub async fn export_sessions(
         Arc::new(Host::open(config, config_path, transport, directory.join("run"), buffer_bytes)?);
     let context = RunContext::create(host.clone(), run.clone(), "export", false)?;
     let log = context.get_log();
-    let (generation, sessions) =
+    let (generation, mut sessions) =
         fetch_sessions(&log, run, &request.generations, &request.sessions).await?;
     let mut traffic = decode_traffic(&context, &sessions).await?;
     if traffic.sessions.is_empty() {
@@ -82,6 +89,30 @@ pub async fn export_sessions(
         text_filter,
     };
     let (mut reads, mut mismatches) = (BTreeMap::<CaptureId, TableReads>::new(), BTreeSet::new());
+    let selected_count = sessions.len();
+    for depth in 0.. {
+        let mut unreproduced = BTreeSet::new();
+        let handle_result = |id, result, table_reads| {
+            let kind = VerdictKind::Inconclusive(InconclusiveReason::NotReproduced);
+            unreproduced.extend(has_verdict(&result, kind).then_some(id));
+            mismatches.extend(has_verdict(&result, VerdictKind::Mismatch).then_some(id));
+            reads.entry(id).or_default().merge(table_reads);
+        };
+        create_pass(&context.run, None).execute(&traffic, handle_result).await?;
+        let readers =
+            traffic.iter_requests().filter(|it| unreproduced.contains(&it.capture.header.id));
+        let readers = Vec::from_iter(readers.map(|StoredRequest { capture, calls, .. }| {
+            let production = Production { capture: capture.clone(), calls: calls.clone() };
+            SharedRead::new(&production, reads[&capture.header.id].names.clone())
+        }));
+        if depth == MAX_WRITER_DEPTH
+            || !request.add_writers(&context, generation.as_ref(), &readers, &mut sessions).await?
+        {
+            break;
+        }
+        mismatches.clear();
+        traffic = decode_traffic(&context, &sessions).await?;
+    }
     // The candidate is not trusted, and must not choose the texts whose tokens a file reveals.
     let (recorder, mut tokens) = (TokenRecorder::default(), TokenTable::default());
     let handle_result = |id, result, table_reads| {
@@ -89,16 +120,11 @@ pub async fn export_sessions(
         if has_verdict(&result, VerdictKind::Match) && !entries.is_empty() {
             tokens.add_entries(entries, traffic.iter_related_captures(id));
         }
-        reads.insert(id, table_reads);
+        reads.entry(id).or_default().merge(table_reads);
     };
     create_pass(&control_run, Some(recorder.create_filter()))
         .execute(&traffic, handle_result)
         .await?;
-    let handle_result = |id, result, table_reads| {
-        mismatches.extend(has_verdict(&result, VerdictKind::Mismatch).then_some(id));
-        reads.entry(id).or_default().merge(table_reads);
-    };
-    create_pass(&context.run, None).execute(&traffic, handle_result).await?;
 
     let mut extract = None;
     if let (Some(generation), Some(database)) = (&generation, &run.spec.database) {
@@ -120,7 +146,12 @@ pub async fn export_sessions(
     let mut file = TestFile { origin, traffic, extract, tokens, unverifiable_requests };
     let check_directory = directory.join("check");
     file.find_unverifiable_requests((config, config_path), control_run, &check_directory).await?;
-    Ok(Export { file, mismatch_count, unexportable_tables })
+    Ok(Export {
+        file,
+        mismatch_count,
+        writer_count: sessions.len() - selected_count,
+        unexportable_tables,
+    })
 }
 
 fn describe_unexportable(tables: &BTreeSet<String>) -> TestFileError {
@@ -159,6 +190,32 @@ async fn decode_traffic(
 }
 
 impl ExportRequest {
+    /// Adds to `sessions` the writers of `reads` that are on `generation`. Returns whether any request is new.
+    async fn add_writers(
+        &self,
+        context: &RunContext,
+        generation: Option<&Generation>,
+        reads: &[SharedRead],
+        sessions: &mut Vec<Vec<RecordedRequest>>,
+    ) -> Result<bool, ReplayError> {
+        let (log, old_count) = (context.get_log(), sessions.iter().flatten().count());
+        let time = generation.map_or(self.run.start, |it| it.timestamp.max(self.run.start));
+        for writer in fetch_writer_sessions(context, reads, time).await? {
+            let (own_generation, fetched) =
+                fetch_sessions(&log, &self.run, &self.generations, &[writer]).await?;
+            for requests in fetched.into_iter().filter(|_| own_generation.as_ref() == generation) {
+                let first_id = requests[0].record.header.id;
+                match sessions.iter_mut().find(|it| it[0].record.header.id == first_id) {
+                    Some(known) if known.len() < requests.len() => *known = requests,
+                    Some(_) => {}
+                    None => sessions.push(requests),
+                }
+            }
+        }
+        sessions.sort_by_key(|requests| requests[0].timestamp());
+        Ok(sessions.iter().flatten().count() > old_count)
+    }
+
     fn select_tables(
         &self,
         reads: &BTreeMap<CaptureId, TableReads>,

@@ -8,6 +8,7 @@ mod export;
 mod format;
 mod replay;
 mod tokens;
+mod writers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{ColumnValue, RowChange, RowOperation};
+use shadowtee_capture::{ColumnSchema, RowChange, RowOperation};
 use shadowtee_verdict::DifferenceKind;
 
+use super::extra_keys::ExtraKeys;
 use super::fold::Row;
-use super::{is_numeric, list_added_values, list_common_columns};
+use super::{is_identifying_column, is_numeric, list_added_values, list_common_columns};
 use crate::pair::Pair;
 use crate::profile::{Inputs, ReuseCheck};
 
@@ -19,7 +20,8 @@ pub enum RowDifference {
     Missing(RowChange),
     /// Only the candidate made this change.
     Extra(RowChange),
-    /// Both sides wrote the row. If they deleted it, that ends its earlier differences.
+    /// Both sides wrote the row. If they deleted it or truncated its table, that ends its earlier differences. If
+    /// they changed its key, those move to the new one.
     Columns {
         /// The control's change.
         control: RowChange,
@@ -36,17 +38,34 @@ fn find_counterpart<'a>(keys: &'a [(String, String)], value: &'a str) -> &'a str
     keys.iter().find(|pair| pair.1 == value).map_or(value, |pair| &pair.0)
 }
 
-/// Returns `row` with each value translated through each of `key_lists` in turn.
-fn translate_row(row: &Row, key_lists: &[&[(String, String)]]) -> RowChange {
-    let translate_value = |value: &ColumnValue| {
-        let value = value.as_deref()?;
-        Some(key_lists.iter().fold(value, |value, keys| find_counterpart(keys, value)).to_owned())
-    };
+/// Returns `row` with the result of `translate` for each value.
+fn translate_row(row: &Row, translate: impl Fn(&ColumnSchema, &str) -> String) -> RowChange {
+    let [old_values, new_values] = [row.old_values, row.new_values].map(|values| {
+        let values = row.table.columns.iter().zip(values);
+        values.map(|(column, value)| Some(translate(column, value.as_deref()?))).collect()
+    });
     RowChange {
         table: Arc::new(row.table.clone()),
         operation: row.operation,
-        old_values: row.old_values.iter().map(translate_value).collect(),
-        new_values: row.new_values.iter().map(translate_value).collect(),
+        old_values,
+        new_values,
+    }
+}
+
+/// Whether the equal writes `control` and `candidate` end, move or confirm differences that the row had before.
+fn affects_differences(control: &Row, candidate: &Row) -> bool {
+    match candidate.operation {
+        RowOperation::Delete | RowOperation::Truncate => true,
+        // Its added columns are then known to be unchanged.
+        RowOperation::Update if control.table.columns.len() < candidate.table.columns.len() => true,
+        RowOperation::Update if control.old_values != candidate.old_values => {
+            let mut columns = candidate.table.columns.iter().enumerate();
+            columns.any(|(index, column)| {
+                is_identifying_column(candidate.table, column)
+                    && candidate.get_old_value(index) != candidate.get_value(index)
+            })
+        }
+        _ => false,
     }
 }
 
@@ -60,8 +79,20 @@ impl Pair<'_> {
     ) -> Vec<RowDifference> {
         let (pairs, unpaired) = self.pair_rows(control, candidate);
         let side_keys = self.findings.new_keys.clone();
-        let translate_control = |row: &Row| translate_row(row, &[production_keys]);
-        let translate_candidate = |row: &Row| translate_row(row, &[&side_keys, production_keys]);
+        let extra_rows = unpaired.iter().filter(|it| it.0 == DifferenceKind::Extra);
+        let extra_keys = ExtraKeys::new(&pairs, extra_rows.map(|it| it.1));
+        let translate_control = |row: &Row| {
+            translate_row(row, |_, value| find_counterpart(production_keys, value).into())
+        };
+        let translate_candidate = |row: &Row| {
+            translate_row(row, |column, value| {
+                match extra_keys.find_key(row.table, column, value) {
+                    Some(key) => key.into(),
+                    None => find_counterpart(production_keys, find_counterpart(&side_keys, value))
+                        .into(),
+                }
+            })
+        };
         let mut differences = Vec::from_iter(unpaired.iter().map(|(kind, row)| match kind {
             DifferenceKind::Missing => RowDifference::Missing(translate_control(row)),
             _ => RowDifference::Extra(translate_candidate(row)),
@@ -73,7 +104,7 @@ impl Pair<'_> {
             } else {
                 self.list_differing_columns(&control, &candidate)
             };
-            if is_deleted || !indexes.is_empty() {
+            if !indexes.is_empty() || affects_differences(&control, &candidate) {
                 differences.push(RowDifference::Columns {
                     control: translate_control(&control),
                     candidate: translate_candidate(&candidate),

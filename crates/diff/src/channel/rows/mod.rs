@@ -4,6 +4,7 @@
 //! effect on each row is compared, not the statements or transactions.
 
 mod difference;
+mod extra_keys;
 mod fold;
 mod key_order;
 mod own_rows;

@@ -9,6 +9,7 @@ use shadowtee_diff::RowDifference;
 use super::{Date, DatedDifference};
 use crate::context::RunContext;
 use crate::engine::own_identifiers::OwnWrite;
+use crate::engine::patch::mark_counter_columns;
 
 const FORMAT_VERSION: u8 = 2;
 /// The log refuses a commit above 48 MiB, and a commit also has up to 4 MiB of other requests.
@@ -51,6 +52,7 @@ impl From<AttachmentV1> for Attachment {
                 DatedDifference {
                     is_keyed,
                     origin,
+                    counter_columns: None,
                     ..DatedDifference::new(date, difference, is_shared)
                 }
             });
@@ -113,11 +115,17 @@ impl Attachment {
     }
 
     fn deserialize_bytes(bytes: &[u8]) -> Option<Self> {
-        match bytes.split_first()? {
+        let mut attachment: Self = match bytes.split_first()? {
             (1, rest) => postcard::from_bytes::<AttachmentV1>(rest).ok().map(Self::from),
             (&FORMAT_VERSION, rest) => postcard::from_bytes(&zstd::decode_all(rest).ok()?).ok(),
             _ => None,
+        }?;
+        for DatedDifference { difference, counter_columns, .. } in &mut attachment.differences {
+            mark_counter_columns(difference, |name| {
+                counter_columns.as_ref().is_none_or(|names| names.iter().any(|it| it == name))
+            });
         }
+        Some(attachment)
     }
 
     pub(super) fn create_incomplete() -> Self {

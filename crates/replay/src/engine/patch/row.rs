@@ -7,6 +7,9 @@ use shadowtee_capture::{ColumnSchema, ColumnValue, RowChange, RowOperation, Tabl
 use shadowtee_diff::RowDifference;
 use shadowtee_state::{Assignment, PatchOperation};
 
+/// The memory of one column of a patched row besides its text, which is mostly that of its schema.
+const COLUMN_OVERHEAD_BYTES: usize = 256;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(in crate::engine) struct Row {
     pub table: Arc<TableSchema>,
@@ -77,13 +80,18 @@ fn parse_integer(value: &ColumnValue) -> Option<i128> {
     value.as_ref()?.parse::<i64>().ok().map(i128::from)
 }
 
-/// Returns by how much `change` changes the integer at `index`, unless that refers to a row.
-fn compute_increment(change: &RowChange, index: usize) -> Option<i128> {
+/// Returns by how much `change` changes the integer at `index`, unless that identifies or refers to a row.
+pub fn subtract_values(change: &RowChange, index: usize) -> Option<i128> {
     let column = &change.table.columns[index];
     let is_number = matches!(&*column.type_name, "smallint" | "integer" | "bigint" | "numeric");
     let old_value = parse_integer(change.old_values.get(index)?)?;
-    (is_number && !column.is_foreign_key)
-        .then_some(parse_integer(&change.new_values[index])? - old_value)
+    (is_number && !column.is_key && !column.is_foreign_key)
+        .then_some(parse_integer(change.new_values.get(index)?)? - old_value)
+}
+
+/// Returns what `change` adds to the column at `index`, if that is a counter.
+fn compute_increment(change: &RowChange, index: usize) -> Option<i128> {
+    subtract_values(change, index).filter(|_| change.table.columns[index].is_counter)
 }
 
 impl ColumnPatches {
@@ -125,7 +133,17 @@ impl ColumnPatches {
             self.update_column(&change.table.columns[index].name, |current| {
                 use ColumnPatch::{Added, Increment, Replace};
                 match (writer, current, increment) {
+                    (Writer::Side, Some(Added(value)), Some(step)) if value.is_some() => {
+                        Added(add_increment(value, Some(Increment(step)), 1))
+                    }
                     (Writer::Side, Some(Added(_)), _) => Added(new),
+                    (Writer::Production, Some(Added(value)), _) => Added(value),
+                    // The execution may have lacked another session's increment.
+                    (Writer::Side, Some(Replace { production, side }), Some(step))
+                        if production == old && side.is_some() =>
+                    {
+                        Replace { production, side: add_increment(side, Some(Increment(step)), 1) }
+                    }
                     (Writer::Side, Some(Replace { production, side }), _) if side == old => {
                         Replace { production, side: new }
                     }
@@ -156,10 +174,23 @@ impl ColumnPatches {
         for &(control_index, index) in indexes {
             let side = candidate.new_values[index].clone();
             self.update_column(&candidate.table.columns[index].name, |current| {
-                let Some(control_index) = control_index else { return ColumnPatch::Added(side) };
+                let Some(control_index) = control_index else {
+                    // The execution may have lacked another session's increment.
+                    return match (current, compute_increment(candidate, index)) {
+                        (Some(ColumnPatch::Added(value @ Some(_))), Some(step)) => {
+                            let increment = Some(ColumnPatch::Increment(step));
+                            ColumnPatch::Added(add_increment(value, increment, 1))
+                        }
+                        (Some(ColumnPatch::Increment(sum)), Some(step)) => {
+                            ColumnPatch::Increment(sum + step)
+                        }
+                        (None, Some(step)) => ColumnPatch::Increment(step),
+                        _ => ColumnPatch::Added(side),
+                    };
+                };
                 let production = control.new_values[control_index].clone();
                 let steps = compute_increment(candidate, index)
-                    .zip(compute_increment(control, control_index));
+                    .zip(subtract_values(control, control_index));
                 let distance = parse_integer(&side).zip(parse_integer(&production));
                 match (steps.and(distance), steps, current) {
                     // The execution may have lacked another session's increment.
@@ -282,6 +313,39 @@ impl RowPatch {
                 Self::Columns(row, columns)
             }
         }
+    }
+
+    pub fn get_row(&self) -> Option<&Row> {
+        let (Self::Columns(row, _) | Self::Surplus(row, _)) = self else { return None };
+        Some(row)
+    }
+
+    /// Returns the deletes after which it is [`Self::Equal`].
+    pub fn list_resets(&self) -> Vec<RowDifference> {
+        let Some(Row { table, values }) = self.get_row().cloned() else { return Vec::new() };
+        let has_key = has_key(&table);
+        let delete = RowChange {
+            old_values: values,
+            ..RowChange::without_values(table, RowOperation::Delete)
+        };
+        match *self {
+            Self::Surplus(_, count) if !has_key => {
+                let wrap = if count > 0 { RowDifference::Extra } else { RowDifference::Missing };
+                vec![wrap(delete); count.unsigned_abs() as usize]
+            }
+            _ => vec![RowDifference::Columns {
+                control: delete.clone(),
+                candidate: delete,
+                indexes: Vec::new(),
+            }],
+        }
+    }
+
+    /// Estimates its memory, with that of the difference which has led to it.
+    pub fn count_bytes(&self) -> usize {
+        let count_value_bytes =
+            |value: &ColumnValue| COLUMN_OVERHEAD_BYTES + 2 * value.as_ref().map_or(0, String::len);
+        self.get_row().iter().flat_map(|row| &row.values).map(count_value_bytes).sum()
     }
 
     /// Returns what turns production's row into the side's.

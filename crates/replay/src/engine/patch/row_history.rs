@@ -57,6 +57,15 @@ impl RowHistory {
         self.find_version(position).map_or(&self.base, |version| &version.patch)
     }
 
+    /// Returns the fold of all differences.
+    pub fn get_newest_patch(&self) -> &RowPatch {
+        self.newest.as_ref().map_or(&self.base, |version| &version.patch)
+    }
+
+    pub fn get_last_position(&self) -> Option<Position> {
+        self.newest.as_ref().map(|version| version.position)
+    }
+
     pub fn copy_from(&mut self, source: &Self) {
         *self = Self { sequence: self.sequence, ..source.clone() };
     }

@@ -3,7 +3,7 @@ use rand::{Rng, SeedableRng};
 use shadowtee_state::Assignment;
 
 use super::*;
-use crate::engine::fixtures::create_change;
+use crate::engine::fixtures::{create_change, create_table};
 
 /// Returns the only row of a table, or an empty text, after `operations` have been applied to `row`.
 fn apply_operations(row: &str, operations: Vec<PatchOperation>) -> String {
@@ -68,10 +68,87 @@ fn build_patch(requests: &[([&str; 2], [&str; 2])]) -> Patch {
     let mut patch = Patch::default();
     for (state, &(control, candidate)) in (1..).zip(requests) {
         for difference in list_differences(control, candidate) {
-            patch.add_difference(to_position(state), &difference);
+            patch.add_difference(to_position(state), &mark_counter(difference));
         }
     }
     patch
+}
+
+fn mark_counter(mut difference: RowDifference) -> RowDifference {
+    mark_counter_columns(&mut difference, |name| name == "stock");
+    difference
+}
+
+#[test]
+fn another_actors_later_write_replaces_an_integer_that_is_no_counter() {
+    for candidate in ["1 5 paid", "1 1 new"] {
+        let mut patch = Patch::default();
+        for difference in list_differences(["1 1 new", "1 2 paid"], ["1 1 new", candidate]) {
+            patch.add_difference(to_position(1), &difference);
+        }
+        assert_eq!(apply_operations("1 2 paid", list_operations(&patch, 1)), candidate);
+        assert_eq!(apply_operations("1 3 sold", list_operations(&patch, 2)), "1 3 sold");
+    }
+}
+
+#[test]
+fn the_increments_of_an_added_counter_add_up_even_if_each_lacked_the_others() {
+    let create_difference = |old, new| {
+        let (control, candidate) = (create_change(old, new), create_change(old, new));
+        mark_counter(RowDifference::Columns { control, candidate, indexes: vec![(None, 1)] })
+    };
+    for (first, expected) in [(None, "1 13 new"), (Some("1 50 new"), "1 53 new")] {
+        let mut patch = Patch::default();
+        first.map(|row| patch.add_difference(to_position(1), &create_difference("", row)));
+        for state in 2..5 {
+            patch.add_difference(to_position(state), &create_difference("1 10 new", "1 11 new"));
+        }
+        assert_eq!(apply_operations("1 10 new", list_operations(&patch, 4)), expected);
+    }
+}
+
+#[test]
+fn a_rows_differences_move_to_its_new_key() {
+    let mut patch = build_patch(&[(["1 0 a", "1 0 b"], ["1 0 a", "1 0 c"])]);
+    let [control, candidate] =
+        [["1 0 b", "2 0 b"], ["1 0 c", "2 0 c"]].map(|it| create_change(it[0], it[1]));
+    let id = identify_row(&control);
+    for difference in
+        split_difference(RowDifference::Columns { control, candidate, indexes: Vec::new() })
+    {
+        patch.add_difference(to_position(2), &difference);
+    }
+    patch.remove_obsolete(to_position(2));
+    assert_eq!(patch.list_row_ids(), [id]);
+    assert_eq!(apply_operations("2 0 b", list_operations(&patch, 2)), "2 0 c");
+}
+
+#[test]
+fn a_patch_is_full_by_its_bytes_and_not_by_its_rows() {
+    let (mut patch, loaded) = (Patch::default(), Patch::default());
+    let mut write = |old: &str, new: &str| {
+        patch.add_write(&create_change(old, new), &loaded, Position::default());
+        patch.is_full()
+    };
+    assert!((1..50_000).all(|id| !write("", &format!("{id} 0 new"))));
+    let large_row = format!("0 0 {}", "x".repeat(MAX_PATCH_BYTES / 2));
+    assert!(write("", &large_row) && !write(&large_row, ""));
+}
+
+#[test]
+fn the_resets_of_a_table_leave_no_operation() {
+    for rows in [
+        (["1 0 a", "1 0 b"], ["1 0 a", "1 2 c"]),
+        (["", ""], ["", "1 0 a"]),
+        (["", "1 0 a"], ["", ""]),
+    ] {
+        let mut patch = build_patch(&[rows]);
+        let resets = Vec::from_iter(patch.list_resets(identify_table(&create_table())));
+        for difference in resets.into_iter().flat_map(|it| it.1).flat_map(split_difference) {
+            patch.add_difference(to_position(2), &difference);
+        }
+        assert_eq!([1, 2].map(|state| list_operations(&patch, state).len()), [1, 0]);
+    }
 }
 
 #[test]
@@ -106,6 +183,8 @@ fn a_session_reads_its_own_updates_whatever_production_wrote() {
                 }
             });
             for difference in list_differences([&rows[0], &new_rows[0]], [&rows[1], &new_rows[1]]) {
+                let is_counter = seed % 3 == 0 || seed % 3 == 1 && random.random_bool(0.5);
+                let difference = if is_counter { mark_counter(difference) } else { difference };
                 patch.add_difference(to_position(state), &difference);
             }
             patch.remove_obsolete(to_position(state - 1));
@@ -145,7 +224,7 @@ fn a_write_continues_the_loaded_row_and_leaves_one_operation() {
 
 #[test]
 fn a_copy_of_a_hot_row_keeps_its_versions_in_any_order_of_arrival() {
-    let increment = RowDifference::Extra(create_change("1 0 new", "1 1 new"));
+    let increment = mark_counter(RowDifference::Extra(create_change("1 0 new", "1 1 new")));
     let (mut patch, id, count) = (Patch::default(), identify_row(get_change(&increment)), 100_000);
     for index in 0..count {
         patch.add_difference(to_position((index ^ 1) + 1), &increment);

@@ -7,9 +7,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shadowtee_capture::{ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema};
+use foldhash::HashSet;
+use shadowtee_capture::{
+    ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema, Timestamp,
+};
 use shadowtee_diff::Reexecution;
-use shadowtee_state::{Assignment, PatchOperation};
+use shadowtee_state::{Assignment, PatchOperation, State};
 use shadowtee_verdict::{InconclusiveReason, Side};
 use tokio::time::{Instant, sleep};
 
@@ -18,13 +21,13 @@ use super::{Outcome, RequestReplay};
 use crate::ReplayError;
 use crate::engine::Engine;
 use crate::engine::pair::Execution;
-use crate::engine::patch::{get_row_values, has_key, identify_row, identify_table};
+use crate::engine::patch::{has_key, identify_row, identify_table};
 use crate::engine::pool::AllowedHistory;
 use crate::engine::search::View;
 use crate::engine::shared_rows::{Selection, split_words};
 use crate::engine::words::list_texts;
 
-/// How many rows of one table get substitutes for being mentioned, and how many for being recent.
+/// How many rows of one table get substitutes for being mentioned, and how many for a write of production.
 const MAX_KEY_COUNT: usize = 128;
 /// A transaction is recent for this long, since its request may not have responded yet.
 const MAX_RESPONSE_DELAY: Duration = Duration::from_secs(2);
@@ -34,7 +37,7 @@ const OVERLAP_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_FAILED_WAIT_COUNT: u8 = 2;
 
 /// Returns two values of the type of `column`. One of them differs from the value that a row has.
-fn list_substitutes(column: &ColumnSchema) -> Option<[&'static str; 2]> {
+pub(super) fn list_substitutes(column: &ColumnSchema) -> Option<[&'static str; 2]> {
     Some(match column.type_name.split([' ', '(']).next()? {
         _ if column.type_name.ends_with("[]") => ["{}", "{NULL}"],
         "smallint" | "integer" | "bigint" | "numeric" | "real" | "double" | "text"
@@ -99,28 +102,38 @@ impl RequestReplay<'_> {
         words.map(|word| vec![Some(word.into())]).collect()
     }
 
-    /// Lists the keys of the rows of `table` that production wrote just before `view`.
-    fn list_recent_keys(&self, table: &TableSchema, view: &View) -> Vec<Vec<ColumnValue>> {
-        self.engine.production.read_history(|history| {
-            let first = history.find_state(self.subject.get_start() - MAX_RESPONSE_DELAY);
+    /// Lists the keys of the rows of `table` that production wrote from `time` on until `view`, newest first, each with the
+    /// state after that write.
+    fn list_written_keys(
+        &self,
+        table: &TableSchema,
+        time: Timestamp,
+        view: &View,
+    ) -> Vec<(Vec<ColumnValue>, State)> {
+        let production = &self.engine.production;
+        production.read_history(|history| {
+            let first = history.find_state(time.max(production.get_horizon()));
             let indexes = history.list_transactions_on(table, first..view.state).rev();
-            let transactions = indexes.filter_map(|index| history.get_transaction(index));
-            let rows = transactions.flat_map(|it| &it.changes).map(|change| &change.row);
-            let rows = rows.filter(|row| identify_table(&row.table) == identify_table(table));
+            let rows = indexes.flat_map(|index| {
+                let changes = history.get_transaction(index).into_iter().flat_map(|it| &it.changes);
+                changes.map(move |change| (&change.row, index + 1))
+            });
+            let rows = rows.filter(|it| identify_table(&it.0.table) == identify_table(table));
             let list_key = |row: &RowChange| {
-                let values = row.table.columns.iter().zip(get_row_values(row));
+                let values = row.table.columns.iter().zip(&row.new_values);
                 Vec::from_iter(values.filter(|it| it.0.is_key).map(|it| it.1.clone()))
             };
-            rows.take(MAX_KEY_COUNT).map(list_key).filter(|key| !key.is_empty()).collect()
+            rows.map(|(row, state)| (list_key(row), state)).filter(|it| !it.0.is_empty()).collect()
         })
     }
 
     /// Returns for each choice of substitutes the updates that give them to the columns that `table` has and
-    /// `original` lacks, in the rows without a patch whose writer may be unknown.
+    /// `original` lacks, in the rows whose last writer may be unknown. `has_gap` says that the session lacks a request.
     fn list_substitutions(
         &self,
         [table, original]: [&Arc<TableSchema>; 2],
         view: &View,
+        has_gap: bool,
     ) -> [Vec<PatchOperation>; 2] {
         let is_added = |it: &ColumnSchema| original.columns.iter().all(|old| old.name != it.name);
         let added = table.columns.iter().enumerate().filter(|it| is_added(it.1));
@@ -128,23 +141,38 @@ impl RequestReplay<'_> {
         if added.is_empty() || !has_key(table) {
             return Default::default();
         }
-        let (shared, mut keys) =
-            (self.engine.shared_rows.borrow(), self.list_recent_keys(original, view));
-        if shared.has_table(identify_table(table)) || !self.engine.has_all_differences() {
-            keys.extend(self.list_mentioned_keys(table));
-        }
-        keys.sort_unstable();
-        keys.dedup();
-        let rows = keys.into_iter().map(|key| {
+        let shared = self.engine.shared_rows.borrow();
+        let may_lack_writer = has_gap
+            || shared.has_table(identify_table(table))
+            || !self.engine.has_all_differences();
+        let create_row = |key: Vec<ColumnValue>| {
             let mut key = key.into_iter();
             let values = table.columns.iter().map(|it| it.is_key.then(|| key.next()?).flatten());
             let row = RowChange::without_values(table.clone(), RowOperation::Delete);
             RowChange { old_values: values.collect(), ..row }
-        });
+        };
         let patches = [&self.rows.patches, &shared.patches].map(|it| &it[Side::Candidate as usize]);
-        let rows = Vec::from_iter(
-            rows.filter(|row| !patches.iter().any(|it| it.has_row(identify_row(row)))),
-        );
+        // An executed request leaves a difference in each patched row that it updates, even if it changes none.
+        let is_unknown = |(row, state): &(RowChange, State)| {
+            !patches.iter().any(|it| it.has_difference_since(identify_row(row), *state))
+        };
+        let start = match may_lack_writer {
+            true => Timestamp::default(),
+            false => self.subject.get_start() - MAX_RESPONSE_DELAY,
+        };
+        let written = self.list_written_keys(original, start, view).into_iter();
+        let written = written.map(|(key, state)| (create_row(key), state)).filter(is_unknown);
+        let (mut ids, mut written) = (HashSet::default(), Vec::from_iter(written.map(|it| it.0)));
+        let mentioned = self.list_mentioned_keys(table).into_iter().map(create_row);
+        let mentioned = Vec::from_iter(mentioned.filter(|row| {
+            may_lack_writer
+                && (has_gap
+                    || !patches.iter().any(|it| it.has_row(identify_row(row)))
+                    || written.iter().any(|other| other.old_values == row.old_values))
+        }));
+        written.truncate(MAX_KEY_COUNT);
+        let rows = mentioned.into_iter().chain(written);
+        let rows = Vec::from_iter(rows.filter(|row| ids.insert(identify_row(row))));
         [0, 1].map(|choice| {
             let assignments = added
                 .iter()
@@ -163,6 +191,7 @@ impl RequestReplay<'_> {
         rounds: &Reexecution,
         Outcome { view, execution, .. }: &Outcome,
         fields: &Fields,
+        has_gap: bool,
     ) -> Result<bool, ReplayError> {
         let engine @ Engine { context, pool, production, .. } = self.engine;
         let own_patch = self.session.borrow().list_operations(
@@ -176,14 +205,19 @@ impl RequestReplay<'_> {
             if let Some(original) =
                 execution.reads.tables.iter().find(|it| identify_table(it) == id)
             {
-                let updates = self.list_substitutions([table, original], view);
+                let updates = self.list_substitutions([table, original], view, has_gap);
                 substitutions
                     .iter_mut()
                     .zip(updates)
                     .for_each(|(all, updates)| all.extend(updates));
-            } else if engine.may_lack_rows(table)
-                && own_patch.iter().all(|operation| identify_table(operation.table()) != id)
-                && execution.round.candidate.list_rows().all(|row| identify_table(&row.table) != id)
+            } else if has_gap && !production.read_history(|history| history.is_logged(table))
+                || engine.may_lack_rows(table)
+                    && own_patch.iter().all(|operation| identify_table(operation.table()) != id)
+                    && execution
+                        .round
+                        .candidate
+                        .list_rows()
+                        .all(|row| identify_table(&row.table) != id)
             {
                 return Ok(true);
             }
@@ -215,8 +249,9 @@ impl RequestReplay<'_> {
         rounds: &mut Reexecution,
         best: &Outcome,
         fields: &Fields,
+        has_gap: bool,
     ) -> Result<Option<Execution>, ReplayError> {
-        let may_lack_value = self.may_lack_value(rounds, best, fields).await?;
+        let may_lack_value = self.may_lack_value(rounds, best, fields, has_gap).await?;
         if self.engine.difference_feed.is_some()
             && self.use_dependence(|it| {
                 (may_lack_value || it.has_dependent_field(fields))

@@ -11,7 +11,6 @@ use shadowtee_diff::RowDifference;
 use shadowtee_state::ChangeHistory;
 use shadowtee_verdict::Side;
 
-use super::MAX_ROW_COUNT;
 use crate::engine::differences::references::References;
 use crate::engine::differences::{
     Attachment, DatedDifference, generates_key, is_expressible, place_differences,
@@ -82,8 +81,7 @@ impl SessionDifferences {
     ) -> bool {
         let (difference, change) = (&dated.difference, get_change(&dated.difference));
         let id = identify_row(change);
-        self.is_incomplete |=
-            self.patch.row_count() >= MAX_ROW_COUNT || !is_expressible(difference);
+        self.is_incomplete |= self.patch.is_full() || !is_expressible(difference);
         if self.is_incomplete {
             return false;
         }

@@ -126,6 +126,14 @@ fn print_omissions(export: &Export, selected_count: usize) {
              --max-table-size, or is a materialized view, which needs every table."
         );
     }
+    if export.writer_count > 0 {
+        print_diagnostic!(
+            "{} further sessions are exported: they have written what the selected ones read in a column \
+             or a table that the candidate adds.",
+            export.writer_count
+        );
+    }
+    let selected_count = selected_count + export.writer_count;
     let omitted_count = selected_count - export.file.session_count();
     if omitted_count > 0 {
         print_diagnostic!(
