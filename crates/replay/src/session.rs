@@ -29,6 +29,8 @@ pub(crate) struct Session {
     pub early_results: RefCell<HashMap<CaptureId, RequestResult>>,
     /// The session that continues it on a newer generation.
     pub successor: OnceCell<Rc<Self>>,
+    /// A newer generation that it is not to move to.
+    pub rejected_generation: Cell<Option<GenerationId>>,
     /// If set, every further request of the session is dropped.
     pub drop_reason: Cell<Option<DropReason>>,
     /// Whether one of its requests was not saved or not replayed.

@@ -3,7 +3,7 @@
 Trigger: each session inserts two rows, and the service remembers their number and the key of the second in memory.
 After 20 s, which is longer than a worker retains production's states, the worker is killed. One session then reads the
 number, which the correct candidate takes from the rows, and a row by the key that production gave out. Later, another
-reads its row by the remembered key, which only the repetition's own row has, and then the number.
+reads its row by the remembered key, which only the repetition's own row has. A third then reads its number.
 Expected: every read matches.
 With --control, the worker is not killed.
 """
@@ -12,7 +12,7 @@ import time
 
 from node_cluster import IS_CONTROL_RUN, Case
 
-CART_IDS = (71000, 71001)
+CART_IDS = (71000, 71001, 71002)
 case = Case(
     schema="CREATE TABLE items (id int GENERATED ALWAYS AS IDENTITY (START 5000) PRIMARY KEY, cart_id int);",
     policy="""
@@ -64,13 +64,14 @@ def test_case(cluster):
     if not IS_CONTROL_RUN:
         cluster.stop_node("worker", "worker-1")
         cluster.start_node("worker", "worker-1")
-    first, second = CART_IDS
+    first, second, third = CART_IDS
     for target in (f"/carts/{first}/count", "/items/5000", f"/carts/{first}/count"):
         cluster.send_request("read", "GET", target, session=first)
     cluster.wait_for_verdicts()
     for _ in range(2):
         cluster.send_request("read", "GET", f"/carts/{second}/last", session=second)
-    cluster.send_request("read", "GET", f"/carts/{second}/count", session=second)
+    cluster.wait_for_verdicts()
+    cluster.send_request("read", "GET", f"/carts/{third}/count", session=third)
     return {"match": 6}, dict(cluster.finish_run()["read"])
 
 

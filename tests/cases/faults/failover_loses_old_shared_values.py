@@ -3,7 +3,8 @@
 Trigger:  The candidate's migration adds `orders.total_cents`. Customers create orders and change them. The worker
           restarts 16 minutes later, and new sessions read the orders. `/total` is correct, and reads the added
           column. `/refund` doubles it, and falls back on production's columns if that is NULL.
-Expected: Each read of the total matches, and each refund is a mismatch.
+Expected: Each read of the total matches, and each refund is a mismatch. The worker has read a
+          checkpoint with one difference for each order.
 Control:  The worker keeps running.
 """
 
@@ -68,9 +69,11 @@ def test_case(cluster):
         for label in ("total", "refund"):
             cluster.send_request(label, "GET", f"/orders/{order_id}/{label}")
     outcomes, expected = cluster.finish_run(), {"total": "match", "refund": "mismatch"}
+    output = cluster.read_node_output("worker", "worker-1")
+    has_read_checkpoint = f"read a checkpoint of {len(ORDER_IDS)} shared differences" in output
     return (
-        {label: {verdict: len(ORDER_IDS)} for label, verdict in expected.items()},
-        {label: dict(outcomes[label]) for label in expected},
+        [{label: {it: len(ORDER_IDS)} for label, it in expected.items()}, not IS_CONTROL_RUN],
+        [{label: dict(outcomes[label]) for label in expected}, has_read_checkpoint],
     )
 
 

@@ -12,8 +12,7 @@ use super::Partition;
 use super::dispatch::Job;
 use crate::ReplayError;
 use crate::engine::{Attachment, Engine, RequestResult};
-use crate::generations::select_generation;
-use crate::history::{MAX_LATENCY, fetch_histories};
+use crate::history::MAX_LATENCY;
 use crate::intake::RecordedRequest;
 use crate::profile::attribute_to;
 use crate::session::Session;
@@ -105,21 +104,18 @@ impl Partition {
             return Ok(Err(DropReason::Unreplayable));
         };
         let mut has_states = engine.wait_for_states(&subject).await?;
-        let successor = (!has_states && engine.has_change_log())
-            .then(|| self.move_session(&session, &subject))
-            .flatten();
-        let is_outdated = successor.is_none() && engine.is_outdated(&subject, &session).await?;
-        if successor.is_some() || is_outdated {
-            let (limits, cursor) =
-                ((&self.context.run.spec.replay).into(), Timestamp(request.timestamp().0 - 1));
-            let histories =
-                Box::pin(fetch_histories(&self.log, limits, &[&request], cursor)).await?;
-            let earlier = histories.into_values().next().unwrap_or_default();
+        let mut moved = None;
+        if !has_states {
+            moved = Box::pin(self.move_session((&engine, &session), &subject)).await?;
+        }
+        let is_outdated = moved.is_none() && engine.is_outdated(&subject, &session).await?;
+        if is_outdated {
+            moved = Some((session.clone(), self.fetch_session_history(&subject).await?));
+        }
+        if let Some((successor, earlier)) = moved {
+            session = successor;
             let first_needed = session.started_at.max(self.context.run.start);
-            let has_purged_requests =
-                session.has_purged_requests.get() || earlier.missing_through > first_needed;
-            session = successor.unwrap_or(session);
-            session.has_purged_requests.set(has_purged_requests);
+            session.has_purged_requests.update(|it| it || earlier.missing_through > first_needed);
             session.early_results.take();
             history = earlier.requests;
             engine = self.generations.get_engine(&session).await;
@@ -175,21 +171,6 @@ impl Partition {
         }
         engine.start_race_checks(subject, session.generation.clone());
         Ok(result)
-    }
-
-    /// Returns the successor of `session` on the newest generation before `subject`, if that is a newer one.
-    fn move_session(&self, session: &Session, subject: &Subject) -> Option<Rc<Session>> {
-        let (plan, start) = (self.plan.borrow(), subject.get_start());
-        let current = self.generations.get_generation(session)?;
-        let available = plan.generations.iter().filter(|generation| self.is_available(generation));
-        let newer = select_generation(available, start)
-            .filter(|newer| current.timestamp < newer.timestamp && newer.timestamp <= start)?;
-        let mut successor = self.generations.create_session(Some(newer), start, false).0;
-        successor.started_at = session.started_at;
-        let successor = Rc::new(successor);
-        successor.identifiers.swap(&session.identifiers);
-        self.sessions.borrow_mut().replace(subject.request.session, session, successor.clone());
-        Some(session.successor.get_or_init(|| successor).clone())
     }
 
     /// Overlapping writes run in the order of their starts. A read sees only the commits of its state. Without

@@ -145,6 +145,27 @@ mod tests {
         \x00\x00\x03\x01\x011\x01\x010\x01\x03new\x01\x01\x09\x05\x00\x00";
 
     #[test]
+    fn the_limit_applies_to_the_compressed_size_and_spares_the_shared_differences() {
+        let create_difference = |(id, is_shared)| {
+            let change = create_change("", &format!("{id} 0 {}", "soup".repeat(1000)));
+            DatedDifference::new(
+                Date::Commit(Timestamp(1)),
+                RowDifference::Extra(change),
+                is_shared,
+            )
+        };
+        let differences = (0..1000).map(|id| (id, id == 0)).map(create_difference).collect();
+        let attachment = Attachment { differences, ..Attachment::default() };
+        let results = [100_000, 500].map(|max_bytes| {
+            let read =
+                Attachment::deserialize_bytes(&attachment.clone().serialize_within(max_bytes))
+                    .unwrap();
+            (read.differences.len(), read.is_incomplete)
+        });
+        assert_eq!(results, [(1000, false), (1, true)]);
+    }
+
+    #[test]
     fn version_1_is_read_and_written_again_as_the_current_one() {
         let old = Attachment::deserialize_bytes(VERSION_1).unwrap();
         let bytes = old.clone().serialize_within(MAX_ATTACHMENT_BYTES);
