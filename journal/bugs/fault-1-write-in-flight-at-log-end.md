@@ -1,4 +1,4 @@
-# A write in flight at the change log's end was doubled or lost (FAULT-1, FAULT-13, HISTORY-1)
+# A write in flight at the change log's end was doubled or lost (FAULT-1, FAULT-13)
 
 - **Found by:** a tester (a model), of the whole system under faults.
 - **How it showed:** Both sides saw an increment twice and lacked later appends, and a correct read was a mismatch. A

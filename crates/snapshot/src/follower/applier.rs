@@ -228,8 +228,9 @@ fn log_batch(
     };
     let (previous_watermark, time) = (applied.log_time.complete_through, &mut applied.log_time);
     for &Commit { change_count, timestamp, time_error, .. } in &batch.commits {
+        let (timestamp, time_error) = time.add_commit(timestamp, time_error);
         log.append_transaction(&LoggedTransaction {
-            timestamp: time.add_commit(timestamp, time_error),
+            timestamp,
             time_error,
             changes: changes.by_ref().take(change_count).flatten().collect(),
         })?;

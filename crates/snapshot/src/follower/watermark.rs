@@ -25,11 +25,18 @@ pub(super) struct LogTime {
 impl LogTime {
     /// A commit takes its time before its place in the WAL, and is visible only after both. So the
     /// commits that follow it in the WAL were not visible before `timestamp`.
-    pub(super) fn add_commit(&mut self, timestamp: Timestamp, error: Duration) -> Timestamp {
+    ///
+    /// Returns the commit's timestamp in the log and its error, which grows by as much as the commit is moved. An earlier
+    /// commit's timestamp may have had a larger error.
+    pub(super) fn add_commit(
+        &mut self,
+        timestamp: Timestamp,
+        error: Duration,
+    ) -> (Timestamp, Duration) {
         self.last_timestamp =
             timestamp.max(self.last_timestamp).max(self.complete_through + NANOSECOND);
         self.advance_to(timestamp - error - NANOSECOND);
-        self.last_timestamp
+        (self.last_timestamp, error + self.last_timestamp.duration_since(timestamp))
     }
 
     pub(super) fn advance_to(&mut self, timestamp: Timestamp) {
@@ -114,10 +121,20 @@ mod tests {
     #[test]
     fn timestamps_never_decrease_and_stay_above_the_watermark() {
         let (mut time, error) = (LogTime::default(), Duration::from_nanos(5));
-        let timestamps = [100, 90, 120].map(|commit| time.add_commit(Timestamp(commit), error).0);
+        let timestamps = [100, 90, 120].map(|commit| time.add_commit(Timestamp(commit), error).0.0);
         assert_eq!((timestamps, time.complete_through), ([100, 100, 120], Timestamp(114)));
         time.advance_to(Timestamp(200));
-        assert_eq!(time.add_commit(Timestamp(199), error), Timestamp(201));
+        assert_eq!(time.add_commit(Timestamp(199), error).0, Timestamp(201));
+    }
+
+    #[test]
+    fn the_error_covers_a_commit_that_follows_an_inaccurate_one() {
+        let mut time = LogTime::default();
+        time.add_commit(Timestamp(1400), Duration::from_nanos(400));
+        assert_eq!(
+            time.add_commit(Timestamp(1010), Duration::from_nanos(5)),
+            (Timestamp(1400), Duration::from_nanos(395))
+        );
     }
 
     #[test]

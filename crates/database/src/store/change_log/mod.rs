@@ -79,7 +79,7 @@ impl ChangeLogDescription {
 pub struct LoggedTransaction {
     /// The cluster time of its commit, or of an earlier commit in the WAL if that is greater.
     pub timestamp: Timestamp,
-    /// A bound on the error in the offset between production's clock and cluster time.
+    /// A bound on the distance between `timestamp` and the cluster time of its commit.
     pub time_error: Duration,
     /// Its changes, in order.
     pub changes: Vec<LoggedChange>,
