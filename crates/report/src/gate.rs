@@ -310,10 +310,16 @@ fn check_route(route: &RouteReport, has_counts: bool, config: &GateConfig) -> Ch
             config.min_comparisons_per_route
         ));
     }
-    if !is_optional && (conclusive_count as f64) < config.min_conclusive_ratio * total as f64 {
+    let verified_count = conclusive_count.saturating_sub(route.lost_state_count);
+    if !is_optional && (verified_count as f64) < config.min_conclusive_ratio * total as f64 {
+        let exclusion = (route.lost_state_count > 0).then(|| {
+            let count = format_count(route.lost_state_count);
+            format!(", without {count} for which the change log lacked production's state")
+        });
         failures.push(format!(
-            "{} of verdicts are conclusive; min_conclusive_ratio is {}",
-            format_ratio(conclusive_count as f64 / total as f64),
+            "{} of verdicts are conclusive{}; min_conclusive_ratio is {}",
+            format_ratio(verified_count as f64 / total as f64),
+            exclusion.unwrap_or_default(),
             config.min_conclusive_ratio
         ));
     }

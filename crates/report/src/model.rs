@@ -149,6 +149,8 @@ pub struct RouteReport {
     pub rule_dependent_matches: u64,
     /// Its verdicts by the execution that decided them.
     pub stages: BTreeMap<Stage, u64>,
+    /// Its conclusive verdicts that lacked production's state, in a run with a change log.
+    pub lost_state_count: u64,
     /// Its differences that appeared only under concurrency.
     pub unreproduced: UnreproducedCounts,
     /// What forced overlaps of its requests have shown.
@@ -212,6 +214,7 @@ impl RouteReport {
             verdicts: summary.verdicts,
             rule_dependent_matches: summary.rule_dependent_count,
             stages: summary.stages.clone(),
+            lost_state_count: 0,
             unreproduced: summary.unreproduced,
             race_check: RaceCheck::default(),
             has_concurrency_regression: has_control
@@ -225,6 +228,21 @@ impl RouteReport {
             cost: BTreeMap::new(),
         }
     }
+}
+
+/// Returns [`RouteReport::lost_state_count`], in a run whose verdicts have `run_stages`.
+fn count_lost_states(route: &RouteReport, run_stages: &BTreeMap<Stage, u64>) -> u64 {
+    let has_stage = |stage| run_stages.contains_key(&stage);
+    // The releases that replayed concurrently used `Session` beside a change log too.
+    if has_stage(Stage::Concurrent)
+        || !has_stage(Stage::PointInTime) && !has_stage(Stage::LostState)
+    {
+        return 0;
+    }
+    let get_count = |stage| route.stages.get(&stage).copied().unwrap_or(0);
+    // A generation that was copied without the follower gives `Session`, which includes inconclusive verdicts.
+    get_count(Stage::LostState)
+        + get_count(Stage::Session).saturating_sub(route.verdicts.inconclusive)
 }
 
 impl Report {
@@ -250,6 +268,9 @@ impl Report {
         let mut stages = BTreeMap::new();
         for (&stage, count) in routes.iter().flat_map(|route| &route.stages) {
             *stages.entry(stage).or_default() += count;
+        }
+        for route in &mut routes {
+            route.lost_state_count = count_lost_states(route, &stages);
         }
         let uncompared_effects = list_uncompared_effects(summary, &compare.gate.waivers);
         let masked_inputs = list_masked_inputs(input, &policy, &results.unclassified_fields);

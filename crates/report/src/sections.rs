@@ -231,6 +231,7 @@ fn build_stages(report: &Report) -> Block<'_> {
         Stage::Concurrent => "concurrent",
         Stage::PointInTime => "on production's rows",
         Stage::Session => "on the session's writes",
+        Stage::LostState => "after the change log's end",
     };
     let stages = report.stages.keys();
     let routes =

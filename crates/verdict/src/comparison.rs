@@ -27,6 +27,8 @@ define_reasons! {
         PointInTime = "point_in_time",
         /// The request was executed alone, after the earlier requests of its session.
         Session = "session",
+        /// The same, because the generation's change log had ended or stalled before the response.
+        LostState = "lost_state",
     }
 }
 

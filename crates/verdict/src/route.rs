@@ -26,7 +26,8 @@ pub struct RouteSummary {
     pub rule_dependent_count: u64,
     /// Inconclusive verdicts by reason.
     pub inconclusive_reasons: BTreeMap<InconclusiveReason, u64>,
-    /// Verdicts by the execution that decided them. Version 1 did not record it.
+    /// Verdicts by the execution that decided them. [`Stage::LostState`] counts only the conclusive ones, and
+    /// [`Stage::Session`] the others. Version 1 did not record it.
     pub stages: BTreeMap<Stage, u64>,
     /// The differences that appeared only under concurrency. Only the stored runs of earlier releases have any.
     pub unreproduced: UnreproducedCounts,
@@ -96,7 +97,11 @@ impl RouteSummary {
             }
             VerdictKind::Mismatch => {}
         }
-        *self.stages.entry(comparison.stage).or_default() += 1;
+        let stage = match (comparison.stage, verdict.kind) {
+            (Stage::LostState, VerdictKind::Inconclusive(_)) => Stage::Session,
+            (stage, _) => stage,
+        };
+        *self.stages.entry(stage).or_default() += 1;
         if !self.omits_details {
             self.add_details(comparison);
         }

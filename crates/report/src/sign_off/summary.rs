@@ -176,6 +176,13 @@ fn render_scope(report: &Report) -> Markup {
 
 fn list_gaps(report: &Report) -> Vec<Markup> {
     let mut items = Vec::new();
+    let routes = report.routes.iter().filter(|route| route.lost_state_count > 0);
+    if let count @ 1.. = routes.clone().map(|route| route.lost_state_count).sum() {
+        items.push(html! {
+            "For " (format_quantity(count, "request")) " to " (render_names(routes.map(|route| &route.route)))
+            ", production's data of that time was missing. Both versions ran on earlier data."
+        });
+    }
     let inputs = Vec::from_iter(report.masked_inputs.iter().flat_map(|(section, selectors)| {
         let owner = section.split_once('.').map_or("any route", |(_, name)| name.trim_matches('"'));
         selectors.iter().map(move |selector| {

@@ -528,3 +528,25 @@ fn a_rare_path_passes_if_the_control_takes_it_too_and_not_significantly_less_oft
         assert_eq!(failed_checks.is_empty(), expected, "{channel} {counts:?} {is_rare_path}");
     }
 }
+
+#[test]
+fn a_match_without_productions_state_is_not_conclusive_in_a_run_with_a_change_log() {
+    use Stage::{LostState, PointInTime, Session};
+    for (counts, lost_count, is_passed) in [
+        ([(Session, 20), (Session, 0)], 0, true),
+        ([(PointInTime, 18), (LostState, 2)], 2, true),
+        ([(PointInTime, 17), (LostState, 3)], 3, false),
+        ([(PointInTime, 17), (Session, 3)], 3, false),
+        ([(LostState, 20), (Session, 0)], 20, false),
+    ] {
+        let mut results = build_results(0);
+        for stage in counts.into_iter().flat_map(|(stage, count)| vec![stage; count]) {
+            results.summary.add(&Comparison { stage, ..build_comparison(0, CHECKOUT, vec![]) });
+            results.ledger.compared += 1;
+        }
+        let report = build_report(&results, "gate.optional_routes = ['GET *']");
+        assert_eq!(report.gate.passed, is_passed, "{counts:?}: {:?}", report.gate.reasons);
+        let sentence = format!("For {lost_count} requests to <code>{CHECKOUT}</code>");
+        assert_eq!(render_html(&report).contains(&sentence), lost_count > 0, "{counts:?}");
+    }
+}
