@@ -24,6 +24,7 @@ DEFAULT_PROGRAMS = {
     "SHADOWTEE": "target/debug/shadowtee",
     "RELEASED_SHADOWTEE": ".tools/previous-release/shadowtee",
     "PREVIOUS_SHADOWTEE": ".tools/release-1932c43/shadowtee",
+    "SHADOWTEE_19D0F66C": ".tools/release-19d0f66c/shadowtee",
     "SHADOWTEE_ACA739B5": ".tools/release-aca739b5/shadowtee",
     "ENVOY_MODULE": "target/debug/libshadowtee_envoy.so",
     "ENVOY": ".tools/python/bin/envoy",

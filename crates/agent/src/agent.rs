@@ -455,8 +455,9 @@ impl Agent {
             incarnation,
             name: self.name.clone(),
             settings_version: self.settings.as_ref().map_or(0, |(version, _)| *version),
-            // The control thread sets it.
+            // The control thread sets these two.
             disabled_version: None,
+            policy_time: Default::default(),
             fingerprint: self.get_fingerprint(),
             tee_count: self.producers.values().filter(|producer| producer.is_copying()).count()
                 as u32,

@@ -10,7 +10,10 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shadowtee_cluster::{AgentHeartbeat, ControllerClient, HEARTBEAT_INTERVAL, Settings};
+use shadowtee_capture::Timestamp;
+use shadowtee_cluster::{
+    AgentHeartbeat, ControllerClient, HEARTBEAT_INTERVAL, Settings, VersionedSettings,
+};
 use shadowtee_log::{ClockEstimate, LogClient};
 use shadowtee_tee::ConfigWriter;
 use tokio::sync::{mpsc, watch};
@@ -38,6 +41,26 @@ struct SettingsCache {
     /// See [`AgentHeartbeat::disabled_version`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     disabled_version: Option<u64>,
+    /// See [`AgentHeartbeat::policy_time`].
+    #[serde(default)]
+    policy_time: Timestamp,
+}
+
+impl SettingsCache {
+    /// Takes `received`, except a policy that precedes that of `previous`. Restored controllers can have a
+    /// withdrawn one.
+    fn new(received: &VersionedSettings, previous: Option<&Self>) -> Self {
+        let VersionedSettings { version, mut settings, mut policy_time } = received.clone();
+        if let Some(previous) = previous.filter(|it| {
+            it.policy_time > policy_time
+                && it.settings.policy.fingerprint != settings.policy.fingerprint
+        }) {
+            (settings.policy, policy_time) =
+                (previous.settings.policy.clone(), previous.policy_time);
+        }
+        let disabled_version = (!settings.capture.enabled).then_some(version);
+        Self { settings, disabled_version, policy_time }
+    }
 }
 
 /// The main thread's end. Dropping it stops the control thread.
@@ -131,9 +154,13 @@ async fn send_heartbeats(
     cache_path: &Path,
 ) {
     let (mut has_failed, mut sent_fields) = (false, Vec::new());
-    let mut disabled_version = read_cache(cache_path).and_then(|cache| cache.disabled_version);
+    let mut last_cache = read_cache(cache_path);
     for heartbeat_index in 0_u64.. {
-        let mut message = AgentHeartbeat { disabled_version, ..heartbeat.borrow().clone() };
+        let mut message = heartbeat.borrow().clone();
+        if let Some(cache) = &last_cache {
+            (message.disabled_version, message.policy_time) =
+                (cache.disabled_version, cache.policy_time);
+        }
         let is_repeat_due = has_failed || heartbeat_index % FIELD_REPEAT_INTERVAL == 0;
         if is_repeat_due || message.unclassified_fields != sent_fields {
             sent_fields.clone_from(&message.unclassified_fields);
@@ -147,15 +174,15 @@ async fn send_heartbeats(
         let result = controller.send_agent_heartbeat(message).await;
         match &result {
             Ok(Some(received)) => {
-                disabled_version = (!received.settings.capture.enabled).then_some(received.version);
-                let cache = SettingsCache { settings: received.settings.clone(), disabled_version };
-                let received = (received.version, Arc::new(received.settings.clone()));
+                let cache = SettingsCache::new(received, last_cache.as_ref());
+                let received = (received.version, Arc::new(cache.settings.clone()));
                 if settings.borrow().as_ref() != Some(&received) {
                     if let Err(error) = write_cache(cache_path, &cache) {
                         tracing::warn!(path = %cache_path.display(), %error, "cannot cache settings");
                     }
                     settings.send_replace(Some(received));
                 }
+                last_cache = Some(cache);
             }
             Err(error) if !has_failed => {
                 tracing::warn!(%error, "continuing without the controller")

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::{Epoch, Fingerprint, GenerationId, RunId, SlotRange};
+use shadowtee_capture::{Epoch, Fingerprint, GenerationId, RunId, SlotRange, Timestamp};
 
 use crate::{Generation, PartitionActivity, Run, Settings, WorkerId};
 
@@ -25,6 +25,9 @@ pub struct AgentHeartbeat {
     /// The version of the last settings that the agent received, if their kill switch is on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disabled_version: Option<u64>,
+    /// The [`VersionedSettings::policy_time`] of the policy that it masks with.
+    #[serde(default)]
+    pub policy_time: Timestamp,
     /// The fingerprint that the agent computed from those settings and its key.
     pub fingerprint: Option<Fingerprint>,
     /// The number of tees that are attached and copying.
@@ -85,6 +88,10 @@ pub struct VersionedSettings {
     pub version: u64,
     /// The settings.
     pub settings: Settings,
+    /// When their fingerprint was applied, or 0 if an earlier release did that. Unlike `version`, it orders the
+    /// policies of controllers that were restored or recreated.
+    #[serde(default)]
+    pub policy_time: Timestamp,
 }
 
 /// A worker's report.

@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 use shadowtee_capture::Fingerprint;
 use shadowtee_log::{ActiveFingerprint, ShardHistory, ShardStatus, TimeRange};
 
+use crate::Controller;
+
 /// What the log knows about the masking of a range.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -60,6 +62,20 @@ pub fn has_lost_fingerprint(shard: &ShardStatus, activation: ActiveFingerprint) 
     shard.active_fingerprint.is_some_and(|it| {
         it.version >= activation.version && it.fingerprint != activation.fingerprint
     })
+}
+
+impl Controller {
+    /// Fails if an agent has a later policy than the controllers, as after a restore of both them and the log.
+    pub(crate) fn check_lost_policy(&self) -> Result<(), String> {
+        let lost_time = self
+            .group
+            .read_state(|state| self.registry.lock().find_lost_policy(state.settings.as_ref()?));
+        lost_time.map_or(Ok(()), |time| {
+            Err(format!(
+                "an agent has the masking policy of {time}, which the controllers have lost; use `shadowtee apply`"
+            ))
+        })
+    }
 }
 
 #[cfg(test)]

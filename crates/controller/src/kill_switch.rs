@@ -30,6 +30,7 @@ impl Controller {
             // The next `--enable` must get a version after `version`.
             log_version: version,
             has_lost_fingerprint: false,
+            policy_time: Timestamp::default(),
         };
         self.propose_audited(format!("controller {}", self.name), action, command).await.map(drop)
     }

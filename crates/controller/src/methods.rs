@@ -1,7 +1,7 @@
 //! The handlers of the controller's RPC methods.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -193,8 +193,13 @@ impl Call {
             }
             (_, SettingsChange::Adjust { .. }) => Vec::new(),
         };
-        let has_lost_fingerprint = (controller.group.read_state(State::get_fingerprint_activation))
-            .is_some_and(|active| shards.iter().any(|shard| has_lost_fingerprint(shard, active)));
+        let lost_time = (active.as_ref())
+            .filter(|_| matches!(change, SettingsChange::Replace(_)))
+            .and_then(|active| controller.registry.lock().find_lost_policy(active));
+        let has_lost_fingerprint = lost_time.is_some()
+            || (controller.group.read_state(State::get_fingerprint_activation)).is_some_and(
+                |active| shards.iter().any(|shard| has_lost_fingerprint(shard, active)),
+            );
         if active_settings != Some(&expected) || has_lost_fingerprint {
             let closed_timestamp =
                 shards.iter().map(|shard| shard.health.closed).min().unwrap_or_default();
@@ -210,6 +215,8 @@ impl Call {
                 closed_timestamp,
                 log_version,
                 has_lost_fingerprint,
+                policy_time: Timestamp::from(SystemTime::now())
+                    .max(lost_time.unwrap_or_default() + Duration::from_nanos(1)),
             };
             self.propose_audited(action, command).await?;
         }
@@ -232,6 +239,7 @@ impl Call {
     }
 
     async fn add_generation(self, generation: Generation) -> Result<GenerationId, Status> {
+        self.controller.check_lost_policy().map_err(Status::Rejected)?;
         let action = format!("added the snapshot of {}", generation.timestamp);
         self.propose_audited(action, Command::AddGeneration(generation)).await.map(GenerationId)
     }
@@ -281,6 +289,12 @@ impl Call {
             return Err(Status::Rejected(RunSpec::NO_CONTROL_MESSAGE.into()));
         }
         let controller = &self.controller;
+        if request.start.is_none() && request.spec.database.is_some() {
+            controller
+                .read_state(State::check_newest_generation)
+                .await?
+                .map_err(Status::Rejected)?;
+        }
         let shards = controller.read_every_shard().await?;
         let histories = controller.log.get_shard_histories().await.map_err(convert_log_error)?;
         let open_ids = shards.iter().flat_map(|shard| shard.runs.keys());

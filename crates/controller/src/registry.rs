@@ -4,10 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use shadowtee_capture::{Fingerprint, ProducerId, RunId, SlotRange};
+use shadowtee_capture::{Fingerprint, ProducerId, RunId, SlotRange, Timestamp};
 use shadowtee_cluster::{
     AgentHeartbeat, Assignment, HEARTBEAT_TIMEOUT, NodeStatus, PartitionActivity, PartitionFailure,
-    PartitionPhase, SnapshotHeartbeat, SnapshotState, WorkerHeartbeat, WorkerId,
+    PartitionPhase, SnapshotHeartbeat, SnapshotState, VersionedSettings, WorkerHeartbeat, WorkerId,
 };
 
 use crate::restarts::Restarts;
@@ -68,6 +68,15 @@ impl Registry {
         }
         self.record_incarnation(format!("agent {}", heartbeat.name), heartbeat.incarnation, now);
         self.agents.insert(heartbeat.name.clone(), Received { at: now, content: heartbeat });
+    }
+
+    /// Returns the time of the newest policy that an agent has, if that was applied after `active` and has another
+    /// fingerprint. The controllers have then lost it.
+    pub fn find_lost_policy(&self, active: &VersionedSettings) -> Option<Timestamp> {
+        let agents = self.agents.values().map(|agent| &agent.content);
+        let fingerprint = active.settings.policy.fingerprint;
+        let others = agents.filter(|agent| agent.fingerprint.is_some_and(|it| it != fingerprint));
+        others.map(|agent| agent.policy_time).max().filter(|&time| time > active.policy_time)
     }
 
     /// Records the `gateways` of one agent. Returns whether another gateway was reported recently.

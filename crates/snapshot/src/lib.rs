@@ -37,5 +37,6 @@ pub use crate::schema::{
     UnenforcedConstraint, ValueType, list_unenforced_constraints, read_schema,
 };
 pub use crate::source::Source;
+pub use crate::source::standby::find_standby_problem;
 pub use crate::standby::Standby;
 pub use masking::mask_column_values;

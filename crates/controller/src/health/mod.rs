@@ -52,6 +52,9 @@ impl Controller {
                 None => (0, None, false),
             })
             .await?;
+        // The snapshot node cuts no generation without a fingerprint.
+        let policy_problem = self.check_lost_policy().err();
+        let fingerprint = fingerprint.filter(|_| policy_problem.is_none());
         let mut problems = find_replica_problems(Role::Controller, &controllers);
         problems.extend(find_replica_problems(Role::Log, &log_nodes));
         problems.extend(self.find_orphaned_shards(&log_nodes).await);
@@ -70,8 +73,8 @@ impl Controller {
         });
         if is_log_ahead {
             problems.push(
-                "cluster: the log has a newer fingerprint than the controllers, so captures are \
-                 refused; use `shadowtee apply`"
+                "cluster: the log has a newer fingerprint than the controllers, so captures with \
+                 theirs are refused; use `shadowtee apply`"
                     .into(),
             );
         }
@@ -115,7 +118,9 @@ impl Controller {
             node_problems: Vec::new(),
         };
         if fingerprint.is_none() {
-            problems.push("cluster: no masking policy is active; use `shadowtee apply`".into());
+            let problem = policy_problem.as_deref();
+            let problem = problem.unwrap_or("no masking policy is active; use `shadowtee apply`");
+            problems.push(format!("cluster: {problem}"));
         }
         problems.extend(find_agent_problems(&self.config, &status));
         problems.extend(find_silent_mismatches(&ledger, &status));

@@ -66,6 +66,22 @@ impl State {
         Ok(())
     }
 
+    /// Fails if the active fingerprint's newest generation precedes a period of another one, which has ended its
+    /// change log.
+    pub fn check_newest_generation(&self) -> Result<(), String> {
+        let fingerprint = self.get_active_policy()?.0.fingerprint;
+        let other = self.policy_periods.iter().rfind(|it| it.policy.fingerprint != fingerprint);
+        let newest = self.iter_generations(fingerprint).last();
+        match newest.zip(other.and_then(|period| period.start)) {
+            Some((newest, start)) if newest.timestamp < start => Err(format!(
+                "generation {} precedes the last change of the masking key or policy: use `shadowtee \
+                 snapshot create`",
+                newest.id
+            )),
+            _ => Ok(()),
+        }
+    }
+
     /// Iterates over the generations with `fingerprint`, oldest first.
     pub(super) fn iter_generations(
         &self,

@@ -86,9 +86,12 @@ pub enum Command {
         change: SettingsChange,
         closed_timestamp: Timestamp,
         log_version: u64,
-        /// Whether the log had another fingerprint from settings that the controllers have lost.
+        /// Whether the log or an agent had another fingerprint from settings that the controllers have lost.
         #[serde(default)]
         has_lost_fingerprint: bool,
+        /// Becomes [`VersionedSettings::policy_time`] if the command activates a fingerprint.
+        #[serde(default)]
+        policy_time: Timestamp,
     },
     /// What format 1 has instead of `ChangeSettings`.
     ApplySettings {
@@ -189,13 +192,20 @@ impl State {
     pub fn execute(&mut self, command: Command) -> Reply {
         match command {
             Command::ApplySettings { settings, closed_timestamp, log_version } => {
-                return self.apply_settings(settings, closed_timestamp, log_version, false);
+                return self.apply_settings(
+                    settings,
+                    closed_timestamp,
+                    log_version,
+                    false,
+                    Timestamp(0),
+                );
             }
             Command::ChangeSettings {
                 change,
                 closed_timestamp,
                 log_version,
                 has_lost_fingerprint,
+                policy_time,
             } => {
                 let active = self.settings.as_ref().map(|active| &active.settings);
                 return self.apply_settings(
@@ -203,6 +213,7 @@ impl State {
                     closed_timestamp,
                     log_version,
                     has_lost_fingerprint,
+                    policy_time,
                 );
             }
             Command::Audited(mut entry, command) => {

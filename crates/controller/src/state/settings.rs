@@ -51,16 +51,18 @@ impl State {
         Some(ActiveFingerprint { fingerprint: active.settings.policy.fingerprint, version })
     }
 
-    /// Returns the version of the settings. `has_lost_fingerprint` says that the log no longer
-    /// accepts the fingerprint of the current settings.
+    /// Returns the version of the settings. `has_lost_fingerprint` says that the log or an agent no
+    /// longer accepts the fingerprint of the current settings.
     pub(super) fn apply_settings(
         &mut self,
         settings: Settings,
         closed_timestamp: Timestamp,
         log_version: u64,
         has_lost_fingerprint: bool,
+        time: Timestamp,
     ) -> Reply {
         let current = self.settings.as_ref();
+        let mut policy_time = current.map(|current| current.policy_time).unwrap_or_default();
         let version = current.map_or(0, |current| current.version);
         let mut fingerprint_version = self.get_fingerprint_activation().map(|it| it.version);
         let current =
@@ -79,6 +81,7 @@ impl State {
                 is_first: log_version == 0 && self.settings.is_none(),
             });
             fingerprint_version = None;
+            policy_time = time.max(Timestamp(policy_time.0 + 1));
         }
         self.fingerprint_version = fingerprint_version;
         // The log is ahead only if the controllers have lost their state.
@@ -88,7 +91,7 @@ impl State {
         {
             self.enabled_version = Some(version);
         }
-        self.settings = Some(VersionedSettings { version, settings });
+        self.settings = Some(VersionedSettings { version, settings, policy_time });
         Ok(version)
     }
 

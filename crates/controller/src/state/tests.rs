@@ -39,9 +39,14 @@ fn activate_policy(state: &mut State, fingerprint_byte: u8, hour: u64) -> Reply 
 }
 
 fn change_settings(state: &mut State, change: SettingsChange) {
-    let (closed_timestamp, log_version, has_lost_fingerprint) = Default::default();
-    let command =
-        Command::ChangeSettings { change, closed_timestamp, log_version, has_lost_fingerprint };
+    let (closed_timestamp, log_version, has_lost_fingerprint, policy_time) = Default::default();
+    let command = Command::ChangeSettings {
+        change,
+        closed_timestamp,
+        log_version,
+        has_lost_fingerprint,
+        policy_time,
+    };
     apply(state, command).unwrap();
 }
 

@@ -544,7 +544,7 @@ fn a_match_without_productions_state_is_not_conclusive_in_a_run_with_a_change_lo
             results.summary.add(&Comparison { stage, ..build_comparison(0, CHECKOUT, vec![]) });
             results.ledger.compared += 1;
         }
-        let report = build_report(&results, "gate.optional_routes = ['GET *']");
+        let report = build_report(&results, "gate.optional_routes = ['*orders*']");
         assert_eq!(report.gate.passed, is_passed, "{counts:?}: {:?}", report.gate.reasons);
         let sentence = format!("For {lost_count} requests to <code>{CHECKOUT}</code>");
         assert_eq!(render_html(&report).contains(&sentence), lost_count > 0, "{counts:?}");

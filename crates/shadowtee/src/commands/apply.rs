@@ -56,7 +56,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         (None, None) => build_replacement(&config, &controller, load_settings(&config)?).await?,
         _ => SettingsChange::Adjust { enabled, sample_ratio },
     };
-    let VersionedSettings { version, settings } = controller.change_settings(change).await?;
+    let VersionedSettings { version, settings, .. } = controller.change_settings(change).await?;
     let Settings { policy: ActivePolicy { fingerprint, .. }, capture } = settings;
     if arguments.json {
         print_json(&json!({ "version": version, "fingerprint": fingerprint, "capture": capture }))?;
@@ -101,7 +101,7 @@ async fn check_run_keys(
     if let Some(run) = runs.find(|run| has_other_key(&run.policy)) {
         return Err(ControllerError::Refused(format!(
             "masking.key_file is not the key of run {0}, which is still running: use `shadowtee run \
-             stop {0} --wait` or `shadowtee run cancel {0}`, and apply again",
+             stop {0} --wait` or `shadowtee run stop {0} --cancel`, and apply again",
             run.id
         )));
     }

@@ -109,12 +109,15 @@ fn a_standby_continues_the_log_of_a_node_that_is_killed_or_paused() {
     Observer::open(&fixture, "other", &generation).expect_prices(&fixture, price);
 }
 
-#[test]
-fn a_reader_that_is_ahead_of_the_durable_log_gets_no_transaction_twice() {
+/// Kills the snapshot node while a reader on its machine is ahead of the durable log. Production then executes
+/// `script`, and the node `successor_name` or else the same one continues.
+fn check_reader_ahead_of_log(script: &str, successor_name: Option<&str>) {
     let (mut fixture, generation) = start_fixture();
     let mut local = Observer::open(&fixture, "data", &generation);
-    // The first price must be durable before the log node stops.
-    Observer::open(&fixture, "other", &generation).expect_prices(&fixture, 1);
+    fixture.execute("CREATE TABLE obsolete (id int PRIMARY KEY); INSERT INTO obsolete VALUES (1)");
+    // The first prices must be durable before the log node stops.
+    let durable_price = raise_price(&fixture);
+    Observer::open(&fixture, "other", &generation).expect_prices(&fixture, durable_price);
     let log_node = &find_processes(fixture.get_process_id("up"), "log --name")[0];
     pause_process(log_node);
     let price = (0..3).map(|_| raise_price(&fixture)).max().unwrap();
@@ -123,11 +126,25 @@ fn a_reader_that_is_ahead_of_the_durable_log_gets_no_transaction_twice() {
     // This discards the uploads in its sockets. `up` restarts it.
     log_node.send_signal(Signal::KILL);
     let mut remote = Observer::open(&fixture, "other", &generation);
-    remote.expect_prices(&fixture, 1);
+    remote.expect_prices(&fixture, durable_price);
 
+    fixture.execute(script);
     let price = raise_price(&fixture);
-    fixture.start_snapshot_node();
+    match successor_name {
+        Some(name) => start_node(&mut fixture, name),
+        None => fixture.start_snapshot_node(),
+    }
     [local, remote].iter_mut().for_each(|observer| observer.expect_prices(&fixture, price));
+}
+
+#[test]
+fn a_reader_that_is_ahead_of_the_durable_log_gets_no_transaction_twice() {
+    check_reader_ahead_of_log("CREATE TABLE events (id int PRIMARY KEY)", Some("second"));
+}
+
+#[test]
+fn a_restarted_node_keeps_what_its_readers_have_although_a_table_is_dropped() {
+    check_reader_ahead_of_log("DROP TABLE obsolete", None);
 }
 
 #[test]

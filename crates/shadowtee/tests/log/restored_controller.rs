@@ -65,6 +65,37 @@ async fn a_restored_controller_mixes_no_fingerprints_and_activates_its_own_again
 }
 
 #[tokio::test]
+async fn an_agent_keeps_a_later_policy_than_the_controllers_until_the_next_apply() {
+    let mut cluster = start_cluster(SETTINGS).await;
+    let path = cluster.path().join("policy.toml");
+    let policy = std::fs::read_to_string(&path).unwrap();
+    let wait_for_agent = async |cluster: &Cluster, expected| {
+        wait_until_ok(async || {
+            let status = cluster.get_status().await;
+            let heartbeat = &status.agents.first().ok_or("no agent")?.heartbeat;
+            let is_current = heartbeat.settings_version == status.settings_version;
+            (is_current && heartbeat.fingerprint == expected)
+                .then_some(status.problems.join("\n"))
+                .ok_or(format!("{heartbeat:?}"))
+        })
+        .await
+    };
+    let first_fingerprint = cluster.get_status().await.fingerprint;
+    change_disk(&mut cluster, "cp -a controller backup");
+    cluster.spawn("agent-1");
+    std::fs::write(&path, format!("{policy}\n[inbound.'GET /added']\nkeep = ['response.id']"))
+        .unwrap();
+    cluster.apply_settings().await;
+    let second_fingerprint = cluster.get_status().await.fingerprint;
+    wait_for_agent(&cluster, second_fingerprint).await;
+    change_disk(&mut cluster, "rm -r controller && mv backup controller");
+    assert_contains(&wait_for_agent(&cluster, second_fingerprint).await, "controllers have lost");
+    std::fs::write(&path, policy).unwrap();
+    cluster.apply_settings().await;
+    assert!(!wait_for_agent(&cluster, first_fingerprint).await.contains("controllers have lost"));
+}
+
+#[tokio::test]
 async fn a_restored_controller_takes_the_kill_switch_from_an_agent() {
     let mut cluster = start_cluster(SETTINGS).await;
     let cache_path = cluster.config.get_node_directory("agent", "agent-1").join("settings.json");

@@ -15,7 +15,7 @@ use super::preconditions::{
     SYNCHRONOUS_STANDBY_PROBLEM, WAL_LIMIT_PROBLEM, can_be_synchronous_standby,
 };
 use crate::error::{Result, SnapshotError};
-use crate::source::standby::Primary;
+use crate::source::standby::{Primary, check_promotion};
 use crate::{SnapshotBuilder, Source};
 
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
@@ -119,6 +119,9 @@ impl Sampler {
         let statement = statement.describe_sql("read production's WAL position")?;
         let cluster_clock = Mutex::new(read_cluster_clock(builder).await?);
         let first = take_sample(&client, &statement, &cluster_clock, None).await?;
+        if !first.is_standby {
+            check_promotion(&builder.config, &client).await?;
+        }
         let latest = Arc::new(Mutex::new(first));
         let (builder, shared) = (builder.clone(), latest.clone());
         let task = tokio::spawn(async move {
@@ -131,7 +134,13 @@ impl Sampler {
                     tracing::warn!("the change log advances only with commits: {error}");
                     tokio::time::sleep(PRIMARY_RETRY_INTERVAL).await;
                 }
-                std::future::pending().await
+                // The primary may have been unreachable, or have returned.
+                loop {
+                    tokio::time::sleep(PRIMARY_SAMPLE_INTERVAL).await;
+                    if let Err(error) = check_promotion(&builder.config, &client).await {
+                        return error;
+                    }
+                }
             };
             let sample_production = async {
                 loop {

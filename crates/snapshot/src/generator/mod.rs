@@ -141,8 +141,7 @@ impl Generator {
     pub async fn discard_if_replaced(&mut self, fingerprint: Fingerprint) {
         if self.builder.masker.fingerprint() != fingerprint {
             for server in &mut self.servers {
-                server.has_diverged |= server.follower.is_some();
-                server.discard_follower().await;
+                server.discard_replaced_follower().await;
             }
         }
     }

@@ -242,6 +242,15 @@ impl FollowedServer {
         self.divergence_cause.take_if(|_| self.follower.is_some());
     }
 
+    /// Ends the change log for a new key or policy.
+    pub(super) async fn discard_replaced_follower(&mut self) {
+        if self.follower.is_some() {
+            self.has_diverged = true;
+            self.divergence_cause = Some("the masking key or policy has changed".into());
+        }
+        self.discard_follower().await;
+    }
+
     /// Also drops the slots, which would otherwise make production keep WAL for nothing.
     pub(super) async fn discard_follower(&mut self) {
         self.delete_follower().await;

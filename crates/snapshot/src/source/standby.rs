@@ -16,6 +16,14 @@ use crate::error::{Result, SnapshotError};
 const REPLAY_TIMEOUT: Duration = Duration::from_secs(30);
 const REPLAY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const IDENTIFIER_QUERY: &str = "SELECT system_identifier FROM pg_control_system()";
+/// The timeline of a primary, or no row.
+const TIMELINE_QUERY: &str =
+    "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8) WHERE NOT pg_is_in_recovery()";
+/// A primary that does not answer in this time has failed over to the source.
+const PRIMARY_TIMEOUT: Duration = Duration::from_secs(3);
+/// Whether a standby keeps the primary from removing the catalog rows that its logical slot needs.
+const PROTECTION_QUERY: &str = "SELECT NOT pg_is_in_recovery() OR \
+    current_setting('hot_standby_feedback')::bool AND current_setting('primary_slot_name') <> ''";
 /// Null unless the standby is streaming.
 const RECEIVED_POSITION_QUERY: &str =
     "SELECT (SELECT pg_last_wal_receive_lsn()::text FROM pg_stat_wal_receiver)";
@@ -52,13 +60,53 @@ impl Primary {
     }
 }
 
+/// Fails if `source`, a session on a primary, is on another timeline than a running primary that `primary_url` names.
+/// Production's writes can then go to either.
+pub(crate) async fn check_promotion(config: &DatabaseConfig, source: &Client) -> Result<()> {
+    let read_timeline = async |client: &Client| {
+        Some(client.query_opt(TIMELINE_QUERY, &[]).await.ok()??.get::<_, String>(0))
+    };
+    let read_timelines = async {
+        let primary = Primary::connect(config, source).await.ok()??;
+        Some((read_timeline(&primary.0).await?, read_timeline(source).await?))
+    };
+    match tokio::time::timeout(PRIMARY_TIMEOUT, read_timelines).await {
+        Ok(Some((timeline, source_timeline))) if timeline != source_timeline => {
+            let primary_key = config.format_key("primary_url");
+            Err(SnapshotError::StaleStandby {
+                key: config.format_key("source_url"),
+                cause: format!(
+                    "it is promoted, and {primary_key} names another running primary: correct either key"
+                ),
+            })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns why the change log of `config` would stall, or would end at a restart of its source.
+pub async fn find_standby_problem(config: &DatabaseConfig) -> Result<Option<String>> {
+    let client = Source::new(config)?.connect().await?;
+    if let Err(error) = check_promotion(config, &client).await {
+        return Ok(Some(error.to_string()));
+    }
+    let row = client.query_one(PROTECTION_QUERY, &[]).await;
+    Ok((!row.describe_sql("read the standby's settings")?.get::<_, bool>(0)).then(|| {
+        format!(
+            "the standby at {} needs hot_standby_feedback and a primary_slot_name. Otherwise the primary's \
+             vacuum can invalidate the follower's slot, as during a restart, which ends the change log",
+            config.format_key("source_url")
+        )
+    }))
+}
+
 /// If the source of `config` is a standby, waits until it has replayed what its primary has committed
 /// so far. Without `primary_url`, it must be streaming, and have replayed what it has received.
 pub(crate) async fn wait_for_replay(config: &DatabaseConfig) -> Result<()> {
     let (client, action) = (Source::new(config)?.connect().await?, "read the standby's position");
     let row = client.query_one("SELECT pg_is_in_recovery()", &[]).await.describe_sql(action)?;
     if !row.get::<_, bool>(0) {
-        return Ok(());
+        return check_promotion(config, &client).await;
     }
     let mut target = match Primary::connect(config, &client).await? {
         Some(primary) => Some(primary.read_position().await?.to_string()),

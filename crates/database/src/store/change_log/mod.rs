@@ -129,7 +129,8 @@ enum Record {
     },
     Context(Bytes),
     Checkpoint(Bytes),
-    /// SQL that has changed the follower's schema. An empty one precedes transactions that production lacks.
+    /// SQL that has changed the follower's schema. An empty one precedes transactions that another writer may
+    /// not have logged alike.
     Migration(String),
 }
 

@@ -23,6 +23,8 @@ const READ_SEGMENT: Method<SegmentPosition, WithPayloads<bool>> =
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// A copy on this machine that has not grown for this long may belong to a writer that is fenced.
 const LOCAL_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A successor's transactions are compared with this many that its predecessor has written after its checkpoint.
+const MAX_COMPARED_COUNT: usize = 1 << 14;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct SegmentPosition {
@@ -103,6 +105,8 @@ pub(super) struct SegmentReader {
     generation_count: u64,
     decoded_count: u64,
     returned_count: u64,
+    /// The number of changes in each of the last returned transactions, from the newest.
+    change_counts: VecDeque<usize>,
     /// That of the last returned transaction.
     last_timestamp: Timestamp,
     context: Bytes,
@@ -147,6 +151,7 @@ impl SnapshotStore {
             generation_count: 0,
             decoded_count: 0,
             returned_count: 0,
+            change_counts: VecDeque::new(),
             last_timestamp: Timestamp(0),
             context: Bytes::new(),
             schema_prefix: String::new(),
@@ -360,8 +365,11 @@ impl SegmentReader {
             }
             Record::Migration(script) => {
                 self.migration_count = Some(self.decoded_count);
+                // Any other one leaves the transactions that follow as the predecessor has logged them.
+                if script.is_empty() {
+                    self.check_repetition()?;
+                }
                 self.pending_migrations.push((self.decoded_count, script));
-                self.check_repetition()?;
             }
             Record::Context(context) => self.context = context,
             Record::Checkpoint(progress) => self.add_checkpoint(progress),
@@ -386,9 +394,17 @@ impl SegmentReader {
         encoded: &[u8],
     ) -> Result<(), String> {
         self.decoded_count += 1;
-        if self.decoded_count <= self.returned_count {
-            return Ok(());
+        let (change_count, _) =
+            postcard::take_from_bytes::<usize>(encoded).map_err(|error| error.to_string())?;
+        if let Some(age) = self.returned_count.checked_sub(self.decoded_count) {
+            // Releases split a large transaction differently.
+            return match self.change_counts.get(age as usize).is_none_or(|&it| it == change_count) {
+                true => Ok(()),
+                false => Err("a transaction that it repeats has other changes".into()),
+            };
         }
+        self.change_counts.truncate(MAX_COMPARED_COUNT - 1);
+        self.change_counts.push_front(change_count);
         // A successor does not know the times that its predecessor has written after the checkpoint.
         if self.segment().index > 0 {
             let min_timestamp = self.batch.complete_through + Duration::from_nanos(1);

@@ -250,3 +250,22 @@ fn a_segment_has_one_name() {
     }
     assert_eq!(Segment::parse("10-billing.paused"), None);
 }
+
+#[tokio::test]
+async fn a_repeated_transaction_must_have_the_changes_that_were_returned() {
+    for (part_count, expected) in [(1, (vec![13], 13, false)), (2, (vec![], 12, true))] {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store(directory.path());
+        let mut writer = store.open_change_log_writer(Timestamp(10)).unwrap();
+        let mut reader = open_reader(&store, 10);
+        append_transactions(&mut writer, &[11, 12], 1);
+        assert_eq!(read_to_end(&mut reader).await, (vec![11, 12], 12, false));
+        writer.append_continuation(0).unwrap();
+        writer.append_migration("CREATE TABLE added ()").unwrap();
+        for _ in 1..part_count {
+            writer.stage_changes(&create_transaction(0, 1).changes).unwrap();
+        }
+        append_transactions(&mut writer, &[11, 12, 13], 1);
+        assert_eq!(read_to_end(&mut reader).await, expected);
+    }
+}

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::time::Instant;
 
@@ -48,6 +48,15 @@ pub struct ChangeLogUploader {
 struct SegmentUpload {
     durable_length: u64,
     is_finished: bool,
+}
+
+impl SegmentUpload {
+    /// Continues an earlier process's upload of the file with `info`.
+    fn resume(info: FileInfo, is_finished: bool) -> Self {
+        // Writes are sequential, so only the last block can have missed a majority.
+        let last_offset = info.readable_length.saturating_sub(1);
+        Self { durable_length: last_offset - last_offset % FILE_BLOCK_BYTES, is_finished }
+    }
 }
 
 struct LocalSegment {
@@ -143,6 +152,22 @@ impl SnapshotStore {
     }
 }
 
+/// Returns the offset of the first torn or damaged record of the segment at `path`, or else its length.
+fn measure_intact_records(path: &Path) -> io::Result<u64> {
+    let (mut file, mut buffer, mut length) = (File::open(path)?, BytesMut::new(), 0);
+    let mut chunk = vec![0; FILE_BLOCK_BYTES as usize];
+    loop {
+        match take_payload(&mut buffer) {
+            Ok(Some(payload)) => length += (HEADER_BYTES + payload.len()) as u64,
+            Ok(None) => match file.read(&mut chunk)? {
+                0 => return Ok(length),
+                byte_count => buffer.extend_from_slice(&chunk[..byte_count]),
+            },
+            Err(_) => return Ok(length),
+        }
+    }
+}
+
 async fn list_replicated_segments(client: FileClient) -> Result<BTreeMap<Segment, FileInfo>> {
     let files = client.list_files().await?.into_iter();
     let segments = files.filter_map(|(name, info)| match ReplicaName::parse(&name)? {
@@ -163,9 +188,39 @@ impl ChangeLogUploader {
     }
 
     /// Keeps this machine from continuing the segments that another writer has sealed, or of which its disk
-    /// has an older copy than the log. It must succeed before a writer is opened.
+    /// has an older copy than the log.
     pub async fn discard_stale_segments(&self) -> Result<()> {
         self.compare_segments().await.map(drop)
+    }
+
+    /// Like [`Self::discard_stale_segments`], and then uploads the intact records that a crashed writer has left only
+    /// on this machine. Its readers may have them already, and after a restore of the log production may not. It
+    /// seals nothing, and must succeed before a writer is opened.
+    pub async fn upload_tails(&mut self) -> Result<()> {
+        let segments = self.compare_segments().await?;
+        let infos =
+            BTreeMap::from_iter(segments.into_iter().map(|(segment, info, _)| (segment, info)));
+        let local_segments = self.measure_segments(|_| true).await?;
+        // A stopped follower continues from this machine's copy.
+        if local_segments.values().any(|local| local.can_grow) {
+            return Ok(());
+        }
+        // The newest is first, so that no reader follows a link to a segment that the log lacks.
+        for (segment, local) in local_segments.into_iter().rev() {
+            let info = infos.get(&segment).copied().unwrap_or_default();
+            if info.state.is_sealed || info.state.is_deleted() || local.length <= info.state.length
+            {
+                continue;
+            }
+            let path = self.store.directory.join(segment.get_path());
+            let measure = move || measure_intact_records(&path).describe_path("read", &path);
+            let length = run_blocking(measure).await?;
+            if length > info.state.length {
+                self.uploads.insert(segment.clone(), SegmentUpload::resume(info, false));
+                while !self.upload_blocks(&segment, length).await? {}
+            }
+        }
+        Ok(())
     }
 
     /// Also returns each replicated segment, and whether this machine has nothing to add to it.
@@ -194,10 +249,7 @@ impl ChangeLogUploader {
         let mut segments = BTreeMap::new();
         for (segment, info, is_finished) in self.compare_segments().await? {
             segments.insert(segment.clone(), info);
-            // Writes are sequential, so only the last block can have missed a majority.
-            let last_offset = info.readable_length.saturating_sub(1);
-            let durable_length = last_offset - last_offset % FILE_BLOCK_BYTES;
-            self.uploads.insert(segment, SegmentUpload { durable_length, is_finished });
+            self.uploads.insert(segment, SegmentUpload::resume(info, is_finished));
         }
         self.seal_incomplete_segments(&segments).await
     }

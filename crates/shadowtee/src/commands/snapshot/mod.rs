@@ -19,7 +19,7 @@ use shadowtee_config::{Config, SnapshotMethod};
 use shadowtee_database::{Snapshot, SnapshotStore, run_blocking};
 use shadowtee_logging::{print_diagnostic, print_status};
 use shadowtee_masking::{Key, Masker, Policy};
-use shadowtee_snapshot::{list_server_problems, list_source_servers};
+use shadowtee_snapshot::{find_standby_problem, list_server_problems, list_source_servers};
 
 pub use self::create::wait_for_cut;
 use self::unlisted::Inventory;
@@ -114,7 +114,7 @@ async fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 #[derive(Default)]
 pub struct FollowCheck {
     pub can_follow_any: bool,
-    /// What is lost because a database cannot be followed, and how to get it.
+    /// What is lost because a database cannot be followed, or not reliably, and how to get it.
     pub problems: Option<String>,
 }
 
@@ -134,6 +134,9 @@ pub async fn check_followers(config: &Config) -> anyhow::Result<FollowCheck> {
                 problems.insert(0, "database.snapshot.method is \"copy\"".into());
             }
             check.can_follow_any |= problems.is_empty();
+            if problems.is_empty() {
+                descriptions.extend(find_standby_problem(database).await?);
+            }
             let list = problems.join("\n  - ");
             let subject = match &database.name {
                 _ if problems.is_empty() => continue,

@@ -60,8 +60,11 @@ pub async fn serve_snapshots(admin: &Admin, heartbeats: &Heartbeats) -> anyhow::
         let assignment = Box::pin(wait_for_assignment(admin, &store, heartbeats, &mut standby));
         let Some(epoch) = stop.run_until_cancelled(assignment).await else { return Ok(()) };
         tracing::info!("this snapshot node is active, with epoch {epoch}");
-        if has_earlier_follower(&store) {
-            let problem = "checking whether the change log of the earlier release can continue";
+        // An upgrade disables capturing, and enables it once `status` has no problem.
+        let settings = stop.run_until_cancelled(admin.controller.get_settings()).await;
+        let is_capture_enabled = matches!(settings, Some(Ok(Some(it))) if it.capture.enabled);
+        if !is_capture_enabled || has_earlier_follower(&store) {
+            let problem = "checking whether the change log of the previous process can continue";
             heartbeats.problems.set_problem(ProblemKind::Upgrade, Some(problem.into()));
         }
         let mut store = store.clone();
@@ -118,7 +121,7 @@ impl Term<'_> {
                 () = store.wait_until_abandoned() => {}
             }
         });
-        let compare = self.retry(async || Ok(uploader.discard_stale_segments().await?));
+        let compare = self.retry(async || Ok(uploader.upload_tails().await?));
         if end.run_until_cancelled(compare).await.is_none() {
             return Ok(());
         }

@@ -179,6 +179,11 @@ impl DatabaseStream {
                 SnapshotError::Diverged(reason) => to_divergence(reason),
                 error => error,
             })?;
+            if !migration.dropped_tables.is_empty() {
+                // The log lacks their remaining changes. A reader that has those from the previous writer ends it.
+                self.applier.log_migration("");
+                history.is_generation_outdated |= self.is_unverified;
+            }
             self.applier.log_migration(&script);
             history
                 .ignored_names

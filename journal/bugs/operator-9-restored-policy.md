@@ -1,0 +1,13 @@
+# A restore of the controller and the log activated a withdrawn policy on running agents (OPERATOR-9)
+
+- **Found by:** a tester (a model), whose part was the operator's tools.
+- **Symptom:** 20 of 20 new captures had a field in clear that only the backup's policy kept.
+- **Cause:** Only the shards' versions showed a lost policy, and an agent took whatever the controller sent.
+- **Fix:** The settings have the time at which their fingerprint was applied. An agent never returns to an earlier policy, and reports its time. While
+  an agent has a later one, `status` has a problem and no generation is cut or registered. A plain `apply` gets a time after every agent's. Versions
+  were rejected as the order, since recreated controllers count from 1, and an agent would refuse their first policy. Taking the agent's policy was
+  rejected, since any agent's certificate could then set it.
+- **Still true:** An agent that has lost its cache takes the backup's policy. A snapshot node that asks before any agent's first heartbeat starts to
+  load its follower with it.
+- **Tests:** `an_agent_keeps_a_later_policy_than_the_controllers_until_the_next_apply`, `runbook/full_restore_activates_withdrawn_policy.py`.
+- **Cost:** One optional field in the settings, the agent's cache and its heartbeat. Any agent's certificate can stop cuts until the next `apply`.
