@@ -4,6 +4,7 @@
 - **Symptom:** A job that dropped and created its staging table twice within `min_interval` made 12 of 12 regressed requests match.
 - **Cause:** The check for a replaced table covered every table, including those whose rows are not followed.
 - **Fix:** It covers the copied tables and their partitioned ancestors.
-- **Still true:** The follower remembers the table's former OID, so it diverges at the next restart or change of the schema.
+- **Later fix:** The follower still diverged at its next restart or change of the schema. It now compares such a table with its predecessor, and lets it reuse a dropped
+  name (`a_table_of_empty_tables_can_be_recreated_and_dropped`).
 - **Tests:** `runbook/recreated_empty_table_ends_change_log.py`.
 - **Cost:** None.

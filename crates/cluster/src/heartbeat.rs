@@ -61,6 +61,9 @@ pub struct SnapshotCandidacy {
     pub was_active: bool,
     /// The last epoch in which it can no longer write the change log.
     pub resigned_epoch: Option<u64>,
+    /// Whether it is active and cannot continue the change log, as without a route to production or with an old key.
+    #[serde(default)]
+    pub is_blocked: bool,
 }
 
 /// The stage of a snapshot node's process.

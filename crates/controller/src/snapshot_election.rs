@@ -1,10 +1,16 @@
 //! Decides which snapshot node is active. Nothing here is replicated, and the caller supplies the time.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use shadowtee_cluster::{HEARTBEAT_TIMEOUT, SnapshotHeartbeat, SnapshotState};
+
+/// A standby replaces an active node that has been blocked for this long.
+const BLOCK_TIMEOUT: Duration = Duration::from_secs(30);
+/// A node that was blocked replaces no other for this long. The cause may be common to all, and each change costs a
+/// rebuild of the follower.
+const BLOCK_MEMORY: Duration = Duration::from_mins(10);
 
 /// The process that follows production and cuts generations.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,11 +27,24 @@ struct Candidate {
     /// The start of its unbroken series of heartbeats. Silence from all nodes at once may be this controller's
     /// own outage, so only silence within a series counts.
     heard_since: Instant,
+    /// The first and the last heartbeat of the last series in which it was blocked.
+    blocked_period: Option<(Instant, Instant)>,
 }
 
 impl Candidate {
     fn is_running(&self) -> bool {
         matches!(self.heartbeat.state, SnapshotState::Running { .. })
+    }
+
+    fn get_blocked_since(&self) -> Option<Instant> {
+        Some(self.blocked_period.filter(|period| period.1 == self.heard_at)?.0)
+    }
+
+    /// Whether it should replace `holder`, which runs.
+    fn can_relieve(&self, holder: &Self, now: Instant) -> bool {
+        holder.get_blocked_since().is_some_and(|start| now - start >= BLOCK_TIMEOUT)
+            && matches!(self.heartbeat.state, SnapshotState::Running { problem: None })
+            && self.blocked_period.is_none_or(|period| now - period.1 >= BLOCK_MEMORY)
     }
 }
 
@@ -50,9 +69,13 @@ impl SnapshotElection {
         }
         let unbroken = previous.filter(|it| now - it.heard_at < HEARTBEAT_TIMEOUT / 2);
         let heard_since = unbroken.map_or(now, |candidate| candidate.heard_since);
+        let blocked_period = match candidacy.is_blocked {
+            true => Some((unbroken.and_then(Candidate::get_blocked_since).unwrap_or(now), now)),
+            false => previous.and_then(|candidate| candidate.blocked_period),
+        };
         self.0.insert(
             incarnation,
-            Candidate { heartbeat: heartbeat.clone(), heard_at: now, heard_since },
+            Candidate { heartbeat: heartbeat.clone(), heard_at: now, heard_since, blocked_period },
         );
         let is_vacant = current.is_none_or(|current| {
             let has_resigned = |holder: &Candidate| {
@@ -74,6 +97,7 @@ impl SnapshotElection {
             current.name == candidacy.name && !candidacy.was_active
                 || holder.is_some_and(|holder| !holder.is_running())
                 || current.name != candidacy.name && holder.is_some_and(has_resigned)
+                || holder.is_some_and(|holder| self.0[&incarnation].can_relieve(holder, now))
                 || now - silent_since >= HEARTBEAT_TIMEOUT
         });
         (is_vacant && self.0[&incarnation].is_running()).then(|| SnapshotAssignment {
@@ -104,8 +128,6 @@ impl SnapshotElection {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use shadowtee_cluster::SnapshotCandidacy;
 
     use super::*;
@@ -130,6 +152,25 @@ mod tests {
         let end = 30 + HEARTBEAT_TIMEOUT.as_secs();
         assert_eq!([0].into_iter().chain(30..end).find_map(&mut record), None);
         assert_eq!(record(end), Some(2));
+    }
+
+    #[test]
+    fn a_standby_relieves_a_blocked_node_unless_it_was_blocked_itself() {
+        let (mut election, start) = (SnapshotElection::default(), Instant::now());
+        let mut current = election.record_heartbeat(&build_heartbeat("a", 1), None, start).unwrap();
+        let mut change_times = Vec::new();
+        for second in 0..700 {
+            for (name, incarnation) in [("a", 1), ("b", 2)] {
+                let mut heartbeat = build_heartbeat(name, incarnation);
+                heartbeat.candidacy.as_mut().unwrap().is_blocked = current.name == name;
+                let now = start + Duration::from_secs(second);
+                if let Some(next) = election.record_heartbeat(&heartbeat, Some(&current), now) {
+                    current = next;
+                    change_times.push(second);
+                }
+            }
+        }
+        assert_eq!(change_times, [30, 630]);
     }
 
     #[test]

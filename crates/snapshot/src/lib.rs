@@ -23,8 +23,10 @@ pub use crate::error::{SchemaConflict, SnapshotError};
 pub use shadowtee_database::quote_identifier;
 
 pub use crate::follower::has_earlier_follower;
-pub use crate::follower::preconditions::{list_follow_problems, list_server_problems};
-pub use crate::follower::slot::{drop_slot, has_slot};
+pub use crate::follower::preconditions::{
+    find_empty_table_problem, list_follow_problems, list_server_problems,
+};
+pub use crate::follower::slot::{drop_slot, has_slot, is_slot_taken_over};
 pub use crate::follower::slot_records::drop_former_slots;
 pub use crate::generator::Generator;
 pub use crate::kafka::read_kafka_topics;

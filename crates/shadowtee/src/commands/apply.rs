@@ -84,6 +84,12 @@ pub async fn build_replacement(
     Ok(SettingsChange::Replace(Box::new(settings)))
 }
 
+/// Whether `policy` was applied with another key than `key`.
+pub fn has_other_key(policy: &ActivePolicy, key: &Key) -> bool {
+    Policy::parse_stored(&policy.text)
+        .is_ok_and(|stored| Masker::new(key, &stored).fingerprint() != policy.fingerprint)
+}
+
 /// Fails if the key of `config` would replace the one that a running run needs. A worker has one key.
 async fn check_run_keys(
     config: &Config,
@@ -91,14 +97,10 @@ async fn check_run_keys(
 ) -> Result<(), ControllerError> {
     let key = Key::load(&config.masking.key_file)
         .map_err(|error| ControllerError::Refused(error.to_string()))?;
-    let has_other_key = |policy: &ActivePolicy| {
-        Policy::parse_stored(&policy.text)
-            .is_ok_and(|stored| Masker::new(&key, &stored).fingerprint() != policy.fingerprint)
-    };
     let runs = controller.list_runs().await?;
     // The controller itself refuses any change under a run without an end.
     let mut runs = runs.iter().filter(|run| run.is_running() && run.end.is_some());
-    if let Some(run) = runs.find(|run| has_other_key(&run.policy)) {
+    if let Some(run) = runs.find(|run| has_other_key(&run.policy, &key)) {
         return Err(ControllerError::Refused(format!(
             "masking.key_file is not the key of run {0}, which is still running: use `shadowtee run \
              stop {0} --wait` or `shadowtee run stop {0} --cancel`, and apply again",

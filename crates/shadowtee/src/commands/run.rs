@@ -15,6 +15,7 @@ use shadowtee_logging::print_diagnostic;
 use shadowtee_masking::{Key, list_secret_arguments};
 use shadowtee_report::{describe_progress, format_delay, format_progress_line};
 
+use super::apply::has_other_key;
 use super::options::{Admin, ConfigOption};
 use super::output::{print_json, print_table};
 use super::progress::Progress;
@@ -161,6 +162,10 @@ pub async fn start_run(admin: &Admin, arguments: &StartArguments) -> anyhow::Res
     };
     if let Some(id) = arguments.range_of.or(arguments.mismatches_of) {
         let run = controller.get_run(Some(id)).await?;
+        ensure!(
+            !Key::load(&config.masking.key_file).is_ok_and(|key| has_other_key(&run.policy, &key)),
+            "masking.key_file is not the key of run {id}: put that key here and on the workers to replay its range"
+        );
         request.start = Some(run.start);
         request.end = Some(run.end.unwrap_or(Timestamp::MAX).min(log.get_cluster_time().await?));
     }

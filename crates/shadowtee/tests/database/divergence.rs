@@ -86,7 +86,7 @@ async fn a_resumed_follower_is_superseded_by_a_later_copy() {
 }
 
 /// Commits `script`, and returns the rows that the log gets before it ends, or `None` if it continues.
-async fn count_rows_until_end(followed: &mut Followed, script: &str) -> Option<usize> {
+pub async fn count_rows_until_end(followed: &mut Followed, script: &str) -> Option<usize> {
     let store = &followed.fixture.builder.store;
     let mut reader = store.open_change_log_reader(&followed.snapshot.to_generation(None)).unwrap();
     followed.read_through_now().await.unwrap();

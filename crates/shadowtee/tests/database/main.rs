@@ -34,6 +34,7 @@ mod replicas;
 mod row_writer;
 mod run_fixture;
 mod samples;
+mod schema_changes;
 mod schemas;
 mod snapshots;
 mod standby_sources;

@@ -33,7 +33,9 @@ pub use self::servers::list_source_servers;
 pub(crate) use self::target::{Target, TargetDatabase};
 pub(crate) use self::view::SourceView;
 use crate::error::{Result, SnapshotError};
-use crate::schema::{DatabaseSchema, Table, list_unenforced_constraints, read_major_version};
+use crate::schema::{
+    DatabaseSchema, QualifiedName, Table, list_unenforced_constraints, read_major_version,
+};
 use crate::source::LockMonitor;
 use crate::{Phase, Progress, Source};
 
@@ -124,7 +126,8 @@ impl SnapshotBuilder {
                 Globals::read(&view),
                 SchemaArchive::dump(&view, &target.programs, &self.masker),
             )?;
-            let tables = select_tables(&self.config, &schema)?;
+            check_empty_tables(&self.config, &schema, &[])?;
+            let tables = select_tables(&self.config, &schema);
             let copies = rows::plan_copies(self, &view, &schema, &tables, target).await?;
             let all_tables = Vec::from_iter(&schema.tables);
             let unenforced =
@@ -174,21 +177,28 @@ impl SnapshotBuilder {
 pub(crate) fn select_tables<'a>(
     config: &DatabaseConfig,
     schema: &'a DatabaseSchema,
-) -> Result<Vec<&'a Table>> {
-    let patterns = &config.snapshot.empty_tables;
-    let matches = |table: &Table, pattern: &str| {
-        table.name.matches(pattern) || table.root_name.matches(pattern)
+) -> Vec<&'a Table> {
+    let is_emptied = |table: &Table| {
+        let mut patterns = config.snapshot.empty_tables.iter();
+        patterns.any(|pattern| table.name.matches(pattern) || table.root_name.matches(pattern))
     };
-    for pattern in patterns {
-        if !schema.tables.iter().any(|table| matches(table, pattern)) {
-            return Err(SnapshotError::Refused(format!(
-                "{} has {pattern:?}, which matches no table",
-                config.format_key("snapshot.empty_tables")
-            )));
-        }
-    }
-    let is_copied = |table: &&Table| {
-        table.has_storage && !patterns.iter().any(|pattern| matches(table, pattern))
-    };
-    Ok(schema.tables.iter().filter(is_copied).collect())
+    schema.tables.iter().filter(|table| table.has_storage && !is_emptied(table)).collect()
+}
+
+/// Fails if a pattern of `empty_tables` matches neither a table of `schema` nor one of `former_names`. It may be
+/// misspelled, so that a table would be copied against the operator's intent.
+pub(crate) fn check_empty_tables(
+    config: &DatabaseConfig,
+    schema: &DatabaseSchema,
+    former_names: &[QualifiedName],
+) -> Result<()> {
+    let names = schema.tables.iter().map(|table| &table.name).chain(former_names);
+    let mut patterns = config.snapshot.empty_tables.iter();
+    patterns.find(|pattern| !names.clone().any(|name| name.matches(pattern))).map_or(
+        Ok(()),
+        |pattern| {
+            let key = config.format_key("snapshot.empty_tables");
+            Err(SnapshotError::Refused(format!("{key} has {pattern:?}, which matches no table")))
+        },
+    )
 }

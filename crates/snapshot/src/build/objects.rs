@@ -141,7 +141,7 @@ impl SchemaDefinition {
             SchemaArchive::dump(view, programs, &builder.masker)
         )?;
         let oids =
-            Vec::from_iter(select_tables(&builder.config, schema)?.iter().map(|table| table.oid));
+            Vec::from_iter(select_tables(&builder.config, schema).iter().map(|table| table.oid));
         let row = view.client.query_one(include_str!("column_versions.sql"), &[&oids]).await;
         let column_versions: String = row.describe_sql("read production's columns")?.get(0);
         let rows = view

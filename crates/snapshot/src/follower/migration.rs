@@ -1,6 +1,6 @@
 //! Decides whether the follower can repeat a change of production's schema, and how. It does no I/O.
 //!
-//! It can add any object, drop tables and indexes, add and drop columns, and replace a table's grants. The catalog is read later than
+//! It can add any object, drop tables, indexes and foreign keys, add and drop columns, and replace a table's grants. The catalog is read later than
 //! the stream's position, so each step must also be right for the changes that preceded it in production.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +29,9 @@ pub(super) struct SchemaHistory {
     /// By a table's OID: the masked value of each added column in the rows that precede it.
     pub(super) added_columns: BTreeMap<u32, BTreeMap<String, Option<String>>>,
     pub(super) dropped_columns: BTreeMap<u32, BTreeSet<String>>,
+    /// A table's OID and an added column that is `NOT NULL` in production, and not yet in the follower. The stream
+    /// can have its backfill.
+    pub(super) required_columns: BTreeSet<(u32, String)>,
     /// By OID, the ID of the transaction that has created each table which was added at `adoption_position`
     /// or before, until the stream passes that.
     pub(super) creator_ids: BTreeMap<u32, u32>,
@@ -58,6 +61,8 @@ pub(super) struct Migration {
     pub(super) dropped_tables: BTreeMap<u32, TableDigest>,
     /// The quoted names.
     pub(super) dropped_indexes: Vec<String>,
+    /// The descriptions of their entries.
+    pub(super) dropped_foreign_keys: Vec<String>,
     /// A table's OID, and the name of a column.
     pub(super) added_columns: BTreeSet<(u32, String)>,
     pub(super) dropped_columns: BTreeSet<(u32, String)>,
@@ -73,20 +78,35 @@ pub(super) struct Migration {
 
 impl Migration {
     /// The error says which difference the follower cannot repeat. It removes the columns that neither version
-    /// has from the attribute counts of `new`.
+    /// has from the attribute counts of `new`. `empty_names` are the tables of `empty_tables`, which have no rows to
+    /// confuse with those of a namesake.
     pub(super) fn plan(
-        old: &SchemaObjects,
+        mut old: SchemaObjects,
         new: &mut SchemaObjects,
         history: &SchemaHistory,
+        empty_names: &BTreeSet<TableName>,
     ) -> Result<Self, String> {
         if old.global_digest != new.global_digest {
             return Err("its roles or parameters differ".into());
+        }
+        // A recreated one is compared with its predecessor.
+        for (&oid, table) in new.tables.iter().filter(|it| empty_names.contains(&it.1.name)) {
+            let is_replaced = |it: &(&u32, &TableDigest)| {
+                it.1.name == table.name && !new.tables.contains_key(it.0)
+            };
+            if !old.tables.contains_key(&oid)
+                && let Some((&old_oid, _)) = old.tables.iter().find(is_replaced)
+                && let Some(old_table) = old.tables.remove(&old_oid)
+            {
+                old.tables.insert(oid, old_table);
+            }
         }
         let mut migration = Self::default();
         for (&oid, table) in &mut new.tables {
             match old.tables.get(&oid) {
                 Some(old_table) => migration.compare_tables(oid, old_table, table, history)?,
                 None if history.ignored_names.contains(&table.name)
+                    && !empty_names.contains(&table.name)
                     || old.tables.values().any(|other| other.name == table.name) =>
                 {
                     return Err(format!("{} replaces another relation", table.quote_name()));
@@ -96,7 +116,7 @@ impl Migration {
         }
         let dropped = old.tables.iter().filter(|(oid, _)| !new.tables.contains_key(oid));
         migration.dropped_tables = dropped.map(|(&oid, table)| (oid, table.clone())).collect();
-        migration.compare_entries(old, new)?;
+        migration.compare_entries(&old, new)?;
         let added_tables = migration.added_oids.iter().map(|oid| &new.tables[oid]);
         migration.has_other_changes |= !migration.added_columns.is_empty()
             || !migration.dropped_columns.is_empty()
@@ -181,6 +201,9 @@ impl Migration {
                     if dropped_parts.contains(description)
                         || description.starts_with("INDEX ATTACH ") => {}
                 (None, Some(name)) => self.dropped_indexes.push(name.clone()),
+                (None, None) if description.starts_with("FK CONSTRAINT ") => {
+                    self.dropped_foreign_keys.push(description.clone())
+                }
                 _ => return Err(format!("{description} is altered or removed")),
             }
         }
@@ -192,7 +215,8 @@ impl Migration {
             self.has_other_changes |= !added_parts.contains(description);
             self.added_entries.insert(description.clone());
         }
-        self.has_other_changes |= !self.dropped_indexes.is_empty();
+        self.has_other_changes |=
+            !self.dropped_indexes.is_empty() || !self.dropped_foreign_keys.is_empty();
         Ok(())
     }
 }

@@ -35,7 +35,7 @@ pub(crate) use self::cut::{ClusterCopy, copy_clusters};
 pub(crate) use self::replica::{Replica, adopt_slots};
 use self::state::{STATE_FORMAT_VERSION, State};
 use self::stream::{DatabaseStream, SourceTables};
-use crate::build::Target;
+use crate::build::{Target, check_empty_tables};
 use crate::error::{Result, SnapshotError};
 use crate::{SnapshotBuilder, Source};
 
@@ -83,6 +83,7 @@ impl Follower {
         let (programs, tables) = read_production(databases, stop).await?;
         for ((builder, state), tables) in databases.iter().zip(&states).zip(&tables) {
             let SnapshotBuilder { config, store, .. } = builder;
+            check_empty_tables(config, &tables.schema, &state.list_table_names())?;
             if !state.is_resumable(builder, &programs, &tables.versions)
                 || store.read_slot_name(config)? != config.snapshot.slot_name
                 || state.get_log_segment(store).is_some_and(|it| !store.is_segment_paused(&it))

@@ -7,7 +7,7 @@ use shadowtee_masking::{Action, ColumnType, Masker};
 
 use super::slot::read_confirmed_position;
 use crate::Source;
-use crate::build::{SourceView, select_tables};
+use crate::build::{SourceView, check_empty_tables, select_tables};
 use crate::error::Result;
 use crate::schema::{DatabaseSchema, QualifiedName, Table};
 
@@ -44,11 +44,18 @@ pub async fn list_server_problems(
     Ok(lists)
 }
 
+/// Returns why a load or a copy of the database of `config` would refuse its `empty_tables`.
+pub async fn find_empty_table_problem(config: &DatabaseConfig) -> Result<Option<String>> {
+    let view = SourceView::open(&Source::new(config)?, None).await?;
+    let schema = DatabaseSchema::read(&view.client).await?;
+    Ok(check_empty_tables(config, &schema, &[]).err().map(|error| error.to_string()))
+}
+
 /// Returns every reason why the database of `config` cannot be followed.
 pub async fn list_follow_problems(config: &DatabaseConfig, masker: &Masker) -> Result<Vec<String>> {
     let view = SourceView::open(&Source::new(config)?, None).await?;
     let schema = DatabaseSchema::read(&view.client).await?;
-    let tables = select_tables(config, &schema)?;
+    let tables = select_tables(config, &schema);
     let row = view.client.query_one(include_str!("preconditions.sql"), &[]).await;
     let row = row.describe_sql("check production's replication settings")?;
     let problems = SERVER_PROBLEMS.into_iter().filter(|(column, _)| !row.get::<_, bool>(column));

@@ -3,12 +3,13 @@
 use std::time::{Duration, Instant};
 
 use shadowtee_config::DatabaseConfig;
-use shadowtee_database::SqlContext;
 use shadowtee_database::replication::Lsn;
+use shadowtee_database::{SnapshotStore, SqlContext};
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
 use super::slot_records::forget_slot;
+use super::state::State;
 use crate::error::{Result, SnapshotError};
 use crate::source::SourceLocation;
 use crate::{SnapshotBuilder, Source};
@@ -43,6 +44,14 @@ pub async fn has_slot(config: &DatabaseConfig, name: &str) -> Result<bool> {
     let client = Source::new(config)?.connect().await?;
     let row = client.query_opt(&format!("SELECT {OWN_SLOT}"), &[&name]).await;
     Ok(row.describe_sql("read the replication slot")?.is_some())
+}
+
+/// Whether another node has consumed the slot of `config` since the follower in `store` was stopped.
+pub async fn is_slot_taken_over(config: &DatabaseConfig, store: &SnapshotStore) -> Result<bool> {
+    let Some(state) = State::read_first(&store.get_follower_directory()) else { return Ok(false) };
+    let client = Source::new(config)?.connect().await?;
+    let position = read_confirmed_position(&client, &store.read_slot_name(config)?).await?;
+    Ok(position > Some(state.applied.position))
 }
 
 /// Drops the slot that the store of `builder` has recorded, if any, and then the record. It fails unless the

@@ -18,6 +18,7 @@ use super::table_versions::TableVersions;
 use crate::SnapshotBuilder;
 use crate::build::SchemaObjects;
 use crate::error::Result;
+use crate::schema::QualifiedName;
 
 /// Exists only while the cluster is cleanly stopped and on disk.
 const STATE_FILE: &str = "state.json";
@@ -106,6 +107,13 @@ impl State {
             index: self.log_segment_index,
             ..store.get_first_segment(self.log_segment?)
         })
+    }
+
+    /// Lists the tables that it has, or has had since its load.
+    pub(super) fn list_table_names(&self) -> Vec<QualifiedName> {
+        let tables = self.objects.iter().flat_map(|objects| objects.tables.values());
+        let names = tables.map(|table| &table.name).chain(&self.history.ignored_names);
+        names.cloned().map(|(schema, name)| QualifiedName { schema, name }).collect()
     }
 
     /// Whether `builder` can continue from this state, while production has `table_versions`.

@@ -15,11 +15,13 @@ use crate::error::{Result, SchemaConflict, SnapshotError};
 use crate::schema::{DatabaseSchema, Table};
 
 const VERSIONS_QUERY: &str = include_str!("table_versions.sql");
-/// Finds a relation that has the schema `$2` and the name `$3` of the followed table `$1`, and another OID.
+/// Finds a relation that has the schema `$2` and the name `$3` of the followed table `$1`, and another OID. It also
+/// finds a followed table that has children and is not among the parents `$4`.
 const REPLACEMENT_QUERY: &str = "SELECT format('%I.%I', nspname, relname) \
     FROM unnest($1::oid[], $2::name[], $3::name[]) AS followed (oid, nspname, relname) \
     JOIN pg_namespace USING (nspname) JOIN pg_class USING (relname) \
-    WHERE relnamespace = pg_namespace.oid AND pg_class.oid <> followed.oid LIMIT 1";
+    WHERE relnamespace = pg_namespace.oid \
+      AND (pg_class.oid <> followed.oid OR relhassubclass AND followed.oid <> ALL ($4)) LIMIT 1";
 /// The query costs production an index lookup for each table, so it does not precede every batch.
 const REPLACEMENT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A transaction is decoded before it is visible, while it waits for a synchronous standby.
@@ -129,15 +131,18 @@ impl VersionChecker {
         })
     }
 
-    /// Fails if another relation has taken a followed table's name, which changes that name's rows without a row change.
+    /// Fails if another relation has taken a followed table's name or become its first child, which changes that name's rows without a row change.
     async fn check_replacements(&self) -> Result<()> {
         if Instant::now() < *self.next_replacement_check.lock() {
             return Ok(());
         }
         let (oids, (schemas, names)) = &self.table_names;
-        let row = self.client.query_opt(REPLACEMENT_QUERY, &[oids, schemas, names]).await;
+        let parent_oids = Vec::from_iter(&self.parent_oids);
+        let row =
+            self.client.query_opt(REPLACEMENT_QUERY, &[oids, schemas, names, &parent_oids]).await;
         if let Some(row) = row.describe_sql("read production's tables")? {
-            let reason = format!("production has replaced {}", row.get::<_, &str>(0));
+            let reason =
+                format!("production has replaced {}, or given it a child", row.get::<_, &str>(0));
             return Err(SnapshotError::SchemaChanged(SchemaConflict::Mismatch(reason)));
         }
         *self.next_replacement_check.lock() = Instant::now() + REPLACEMENT_CHECK_INTERVAL;

@@ -15,7 +15,7 @@ use shadowtee_logging::print_diagnostic;
 use shadowtee_replay::{Export, ExportRequest, export_sessions};
 use shadowtee_report::Report;
 
-use self::selection::{Selection, select_finding, select_sample};
+use self::selection::{Selection, select_finding, select_mismatches, select_sample};
 use super::calibrate::{OVERLAY_PREFIX, read_first_verdicts};
 use super::options::{Admin, ConfigOption};
 use super::output::print_json;
@@ -107,7 +107,14 @@ async fn select_sessions(
             findings.iter().find(|finding| finding.number == number).with_context(|| {
                 format!("run {} has no finding {number}; its report has {}", run.id, findings.len())
             })?;
-        return Ok(select_finding(finding));
+        let shards = admin.controller.get_status().await?.shards;
+        let purged_through = shards.iter().flatten().map(|shard| shard.purged_through).max();
+        let sessions = select_finding(finding, purged_through.unwrap_or_default());
+        if !sessions.is_empty() {
+            return Ok(sessions);
+        }
+        let verdicts = read_first_verdicts(&admin.log, run.id).await?;
+        return Ok(select_mismatches(verdicts, &finding.main_group().location));
     }
     if let Some(count) = arguments.sample {
         let sessions = select_sample(read_first_verdicts(&admin.log, run.id).await?, count.into());

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use shadowtee_capture::{SessionId, Timestamp};
 use shadowtee_report::Finding;
-use shadowtee_verdict::{Verdict, VerdictKind};
+use shadowtee_verdict::{Location, Verdict, VerdictKind};
 
 /// A finding is exported with this many sessions at most.
 const MAX_FINDING_SESSION_COUNT: usize = 5;
@@ -28,12 +28,26 @@ fn select_in_turn(lists: &[Selection], max_session_count: usize) -> Selection {
     sessions.into_iter().collect()
 }
 
-/// Selects the sessions of the examples of `finding`, each through its last example.
-pub fn select_finding(finding: &Finding) -> Selection {
+/// Selects the sessions of the examples of `finding`, each through its last example. It omits those up to `purged_through`.
+pub fn select_finding(finding: &Finding, purged_through: Timestamp) -> Selection {
     let examples = finding.groups().map(|group| &group.examples);
-    let lists =
-        examples.map(|examples| examples.iter().map(|it| (it.session, it.timestamp)).collect());
+    let lists = examples.map(|examples| {
+        let retained = examples.iter().filter(|it| it.timestamp > purged_through);
+        retained.map(|it| (it.session, it.timestamp)).collect()
+    });
     select_in_turn(&Vec::from_iter(lists), MAX_FINDING_SESSION_COUNT)
+}
+
+/// Selects the sessions of the last mismatches at `location`, which retention purges last.
+pub fn select_mismatches(mut verdicts: Vec<Verdict>, location: &Location) -> Selection {
+    verdicts.retain(|verdict| {
+        let mut differences = verdict.differences.iter();
+        (verdict.kind, &verdict.route) == (VerdictKind::Mismatch, &location.route)
+            && differences.any(|it| (it.channel, &it.field) == (location.channel, &location.field))
+    });
+    verdicts.sort_by_key(|verdict| verdict.timestamp);
+    let list = verdicts.iter().rev().map(|verdict| (verdict.session, verdict.timestamp)).collect();
+    select_in_turn(&[list], MAX_FINDING_SESSION_COUNT)
 }
 
 /// Selects the earliest sessions with a match or a mismatch on each route, starting with the rarest.
@@ -54,9 +68,34 @@ pub fn select_sample(mut verdicts: Vec<Verdict>, session_count: usize) -> Select
 
 #[cfg(test)]
 mod tests {
-    use shadowtee_verdict::InconclusiveReason;
+    use shadowtee_verdict::{Channel, InconclusiveReason};
 
     use super::*;
+
+    #[test]
+    fn a_finding_without_examples_gets_its_last_mismatches() {
+        let build_verdict = |index: u8| {
+            let field = if index == 9 { "body.other" } else { "body.total" };
+            let difference = serde_json::json!({
+                "channel": "response", "field": field, "kind": "changed", "disposition": "regression",
+            });
+            Verdict {
+                capture_id: Default::default(),
+                session: SessionId([index; 16]),
+                timestamp: Timestamp(index.into()),
+                route: "GET /menu".into(),
+                kind: if index == 8 { VerdictKind::Match } else { VerdictKind::Mismatch },
+                differences: vec![serde_json::from_value(difference).unwrap()],
+            }
+        };
+        let location = Location {
+            route: "GET /menu".into(),
+            channel: Channel::Response,
+            field: "body.total".into(),
+        };
+        let selection = select_mismatches((1..=9).map(build_verdict).collect(), &location);
+        assert_eq!(Vec::from_iter(selection.iter().map(|it| it.1.0)), [3, 4, 5, 6, 7]);
+    }
 
     #[test]
     fn sample_has_a_rare_route_and_no_session_that_is_only_inconclusive() {

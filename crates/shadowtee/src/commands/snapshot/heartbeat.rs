@@ -84,6 +84,15 @@ impl Heartbeats {
         self.candidacy
             .send_modify(|it| it.iter_mut().for_each(|it| it.resigned_epoch = Some(epoch)));
         self.problems.0.send_modify(BTreeMap::clear);
+        self.set_blocked(false);
+    }
+
+    /// Sets [`SnapshotCandidacy::is_blocked`] for the next heartbeats.
+    pub fn set_blocked(&self, is_blocked: bool) {
+        self.candidacy.send_if_modified(|candidacy| {
+            candidacy.iter_mut().for_each(|it| it.is_blocked = is_blocked);
+            false
+        });
     }
 
     /// Waits until this node is assigned an epoch that it has not given up.

@@ -19,7 +19,9 @@ use shadowtee_config::{Config, SnapshotMethod};
 use shadowtee_database::{Snapshot, SnapshotStore, run_blocking};
 use shadowtee_logging::{print_diagnostic, print_status};
 use shadowtee_masking::{Key, Masker, Policy};
-use shadowtee_snapshot::{find_standby_problem, list_server_problems, list_source_servers};
+use shadowtee_snapshot::{
+    find_empty_table_problem, find_standby_problem, list_server_problems, list_source_servers,
+};
 
 pub use self::create::wait_for_cut;
 use self::unlisted::Inventory;
@@ -134,6 +136,7 @@ pub async fn check_followers(config: &Config) -> anyhow::Result<FollowCheck> {
                 problems.insert(0, "database.snapshot.method is \"copy\"".into());
             }
             check.can_follow_any |= problems.is_empty();
+            descriptions.extend(find_empty_table_problem(database).await?);
             if problems.is_empty() {
                 descriptions.extend(find_standby_problem(database).await?);
             }

@@ -29,6 +29,7 @@ pub(super) async fn run_scheduler(
         lacks_change_log: generator.has_diverged().then_some(true),
         generator,
         failed_cut: None,
+        lacks_builder: false,
         unregistered_cut: None,
         reloaded_at: None,
         loss_detector: LossDetector::new(term.store.clone(), config.clone()),
@@ -56,6 +57,8 @@ struct Scheduler<'a> {
     /// unknown until the first step has listed the generations.
     lacks_change_log: Option<bool>,
     failed_cut: Option<FailedCut>,
+    /// Whether the last cut could not start, as with an old key.
+    lacks_builder: bool,
     /// The fingerprint of the cuts since the last registration, and when the first of them began.
     unregistered_cut: Option<(Fingerprint, Timestamp)>,
     /// When the last cut that a divergence caused has ended.
@@ -163,6 +166,7 @@ impl Scheduler<'_> {
         let problem = self.generator.describe_stall().map(|cause| {
             format!("the change log waits for production's changes, and production retains its WAL: {cause}")
         });
+        self.term.heartbeats.set_blocked(problem.is_some() || self.lacks_builder);
         problems.set_problem(ProblemKind::Stall, problem);
         if !self.generator.has_unverified_follower() {
             problems.set_problem(ProblemKind::Upgrade, None);
@@ -171,7 +175,9 @@ impl Scheduler<'_> {
 
     async fn cut_generation(&mut self, progress: &Progress) -> anyhow::Result<()> {
         let snapshot = loop {
-            let mut builder = self.term.create_builder().await?;
+            let result = self.term.create_builder().await;
+            self.lacks_builder = result.is_err();
+            let mut builder = result?;
             builder.progress = progress.clone();
             let fingerprint = builder.masker.fingerprint();
             let replacement = wait_for_replacement(self.term.admin, fingerprint);

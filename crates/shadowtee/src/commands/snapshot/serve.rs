@@ -219,7 +219,10 @@ impl Term<'_> {
             let error = match result {
                 Ok((builder, generation)) => {
                     match Generator::take_over(builder, standby, generation.as_ref(), stop).await {
-                        Ok(generator) => return Ok(Some(generator)),
+                        Ok(generator) => {
+                            self.heartbeats.set_blocked(false);
+                            return Ok(Some(generator));
+                        }
                         Err(SnapshotError::Cancelled) => break,
                         Err(_) if self.store.get_abandonment_reason().is_some() => break,
                         Err(error @ SnapshotError::Refused(_)) => return Err(error.into()),
@@ -228,6 +231,10 @@ impl Term<'_> {
                 }
                 Err(error) => error,
             };
+            // Another host may have the key, or a route to production.
+            let cause = error.downcast_ref::<SnapshotError>();
+            self.heartbeats
+                .set_blocked(cause.is_none_or(|it| matches!(it, SnapshotError::Connect { .. })));
             stop.run_until_cancelled(self.wait_to_start(&error)).await;
         }
         Ok(None)

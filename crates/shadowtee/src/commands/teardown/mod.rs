@@ -66,7 +66,8 @@ async fn find_slots(config: &Config, removes: bool) -> anyhow::Result<Vec<String
     if store.has_served() && is_continued_elsewhere(config, &store).await {
         print_diagnostic!(
             "Production's replication slots are left alone, because a snapshot node on another host \
-             has taken them over. `teardown` on that host drops them."
+             has taken them over. `teardown` on that host drops them. If that host is lost, use \
+             pg_drop_replication_slot."
         );
         return Ok(names);
     }
@@ -83,8 +84,14 @@ async fn find_slots(config: &Config, removes: bool) -> anyhow::Result<Vec<String
     Ok(names)
 }
 
-/// Whether the log nodes answer, and show that another host has written the change log since this one.
+/// Whether production's slots or the log nodes show that another host has written the change log since this one.
 async fn is_continued_elsewhere(config: &Config, store: &SnapshotStore) -> bool {
+    for server in config.database.iter().flat_map(shadowtee_snapshot::list_source_servers) {
+        let store = store.for_database(server[0].name.as_deref());
+        if let Ok(true) = shadowtee_snapshot::is_slot_taken_over(&server[0], &store).await {
+            return true;
+        }
+    }
     let addresses = config.log_nodes.values().map(|node| node.address.as_str());
     let transport = Transport::new(Role::Admin, config.cluster.credentials_directory.as_deref());
     let (Ok(transport), Some(_)) = (transport, find_listening_address(addresses).await) else {

@@ -37,6 +37,11 @@ const POSITION_QUERY: &str = "SELECT (CASE WHEN pg_is_in_recovery() THEN pg_last
 /// The value of the column `$2` in the rows that precede it, in the table `$1` or its partitions.
 const MISSING_VALUE_QUERY: &str = "SELECT (attmissingval::text::text[])[1] FROM pg_attribute \
     WHERE atthasmissing AND attname = $2::text AND coalesce(pg_partition_root(attrelid), attrelid) = $1::oid LIMIT 1";
+/// Returns a statement that drops each foreign key whose entry in a dump has one of the descriptions `$1`.
+const FOREIGN_KEY_QUERY: &str = "SELECT format(E'ALTER TABLE %I.%I DROP CONSTRAINT %I;\\n', nspname, relname, conname) \
+    FROM pg_constraint JOIN pg_class ON pg_class.oid = conrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace \
+    WHERE conparentid = 0 \
+      AND concat_ws(' ', 'FK CONSTRAINT', nspname, relname, conname, pg_get_userbyid(relowner)) = ANY ($1)";
 
 fn to_divergence(reason: impl std::fmt::Display) -> SnapshotError {
     SnapshotError::Diverged(format!("production's schema has changed: {reason}"))
@@ -141,7 +146,7 @@ impl DatabaseStream {
         }
         (self.state.history, self.state.layout_digest) =
             (history, Some(tables.compute_layout_digest()));
-        self.load_tables(tables)?;
+        self.load_tables(tables);
         self.needs_migration = false;
         self.log_context();
         Ok(())
@@ -154,7 +159,7 @@ impl DatabaseStream {
         history: &mut SchemaHistory,
     ) -> Result<bool> {
         let is_unchanged = new.definition.digest == self.state.definition_digest;
-        let file_nodes = list_file_nodes(&self.builder, &new.tables.schema)?;
+        let file_nodes = list_file_nodes(&self.builder, &new.tables.schema);
         let old = match self.state.objects.clone() {
             Some(objects) => objects,
             None if is_unchanged => new.definition.objects.clone(),
@@ -167,7 +172,12 @@ impl DatabaseStream {
         };
         history.detached_oids.extend(objects.tables.iter().filter(is_detached).map(|(oid, _)| oid));
         objects.remove_tables(&history.detached_oids);
-        let migration = Migration::plan(&old, objects, history).map_err(to_divergence)?;
+        let empty_tables = objects.tables.iter().filter(|(oid, table)| {
+            table.has_storage && !table.is_partition() && !file_nodes.contains_key(oid)
+        });
+        let empty_names = empty_tables.map(|(_, table)| table.name.clone()).collect();
+        let migration =
+            Migration::plan(old, objects, history, &empty_names).map_err(to_divergence)?;
         self.check_tables(new, &migration, &file_nodes)?;
         if !migration.is_empty() {
             let script = self.format_script(new, &migration, history).await?;
@@ -264,6 +274,7 @@ impl DatabaseStream {
         let is_added = |description: &str| migration.added_entries.contains(description);
         let mut script =
             definition.format_script(&self.programs, |it| is_added(it) && is_type(it)).await?;
+        script += &self.format_dropped_foreign_keys(migration).await?;
         script.extend(
             migration
                 .dropped_tables
@@ -273,25 +284,31 @@ impl DatabaseStream {
         // The index of a partition goes with that of its parent, whose name can follow.
         let indexes = migration.dropped_indexes.join(", ");
         script.extend((!indexes.is_empty()).then(|| format!("DROP INDEX IF EXISTS {indexes};\n")));
+        // A statement on a parent also alters its children.
+        let mut parents_first = Vec::from_iter(tables.iter().filter(|table| !table.is_partition()));
+        parents_first.sort_by_key(|table| table.ancestors.len());
         for (oid, name) in &migration.dropped_columns {
             history.dropped_columns.entry(*oid).or_default().insert(name.clone());
-            if let table = new.get_table(*oid)
-                && !table.is_partition()
-            {
-                script += &format!(
-                    "ALTER TABLE {} DROP COLUMN IF EXISTS {};\n",
-                    table.name.quote(),
-                    quote_identifier(name)
-                );
+        }
+        for table in &parents_first {
+            for (_, name) in migration.dropped_columns.iter().filter(|it| it.0 == table.oid) {
+                let (table, name) = (table.name.quote(), quote_identifier(name));
+                script += &format!("ALTER TABLE {table} DROP COLUMN IF EXISTS {name};\n");
             }
         }
-        for table in new.tables.schema.tables.iter().filter(|table| !table.is_partition()) {
-            for column in table
-                .columns
-                .iter()
-                .filter(|it| migration.added_columns.contains(&(table.oid, it.name.clone())))
-            {
-                script += &self.format_added_column(new, table, column, history).await?;
+        for table in parents_first {
+            for column in &table.columns {
+                let key = (table.oid, column.name.clone());
+                // An inherited column has no line, and gets its value together with the parent's.
+                let is_inherited = !definition.column_lines.contains_key(&key)
+                    && history
+                        .added_columns
+                        .get(&table.oid)
+                        .is_some_and(|it| it.contains_key(&key.1));
+                if migration.added_columns.contains(&key) && !is_inherited {
+                    script +=
+                        &self.format_added_column(new, table, column, migration, history).await?;
+                }
             }
         }
         // An entry of grants starts from the owner's defaults.
@@ -310,12 +327,20 @@ impl DatabaseStream {
                 .await?)
     }
 
-    /// Returns the statements that add `column` to `table` and its partitions, with a masked value in their rows.
+    async fn format_dropped_foreign_keys(&self, migration: &Migration) -> Result<String> {
+        let client = self.target.connect().await.map_err(SnapshotError::from_connection)?;
+        let rows = client.query(FOREIGN_KEY_QUERY, &[&migration.dropped_foreign_keys]).await;
+        let rows = rows.map_err(|error| SnapshotError::from_statement(error.into()))?;
+        Ok(rows.iter().map(|row| row.get::<_, &str>(0)).collect())
+    }
+
+    /// Returns the statements that add `column` to `table`, its partitions and its children, with a masked value in their rows.
     async fn format_added_column(
         &self,
         new: &NewSchema,
         table: &Table,
         column: &crate::Column,
+        migration: &Migration,
         history: &mut SchemaHistory,
     ) -> Result<String> {
         let create_error = || {
@@ -331,13 +356,24 @@ impl DatabaseStream {
         let value = row
             .describe_sql("read the value of a new column")?
             .and_then(|row| row.get::<_, Option<String>>(0));
-        let mask = |text: String| {
+        let mask_for = |member: &Table| {
             let (mut masker, mut output) =
-                (ValueMasker::new(&self.builder.masker, table, column), String::new());
-            masker.mask_value(&text, &mut output).map(|()| output).map_err(|_| create_error())
+                (ValueMasker::new(&self.builder.masker, member, column), String::new());
+            let result =
+                value.as_ref().map(|text| masker.mask_value(text, &mut output).map(|()| output));
+            result.transpose().map_err(|_| create_error())
         };
-        let value = value.map(mask).transpose()?;
-        for member in new.tables.schema.tables.iter().filter(|it| it.root_name == table.name) {
+        let value = mask_for(table)?;
+        let is_member = |it: &&Table| {
+            it.root_name == table.name
+                || it.ancestors.contains(&table.name)
+                    && migration.added_columns.contains(&(it.oid, column.name.clone()))
+        };
+        for member in new.tables.schema.tables.iter().filter(is_member) {
+            // A child can have a rule of its own.
+            if mask_for(member)? != value {
+                return Err(create_error());
+            }
             // The old row of a deletion omits both a null and a column that it precedes.
             if value.is_some()
                 && member.has_storage
@@ -354,7 +390,10 @@ impl DatabaseStream {
         let literal = value.as_deref().map_or("NULL".into(), quote_literal);
         let (alter, name) =
             (format!("ALTER TABLE {}", table.name.quote()), quote_identifier(&column.name));
-        let constraint = if is_required { " NOT NULL" } else { "" };
+        if is_required && value.is_none() {
+            history.required_columns.insert((table.oid, column.name.clone()));
+        }
+        let constraint = if is_required && value.is_some() { " NOT NULL" } else { "" };
         let action =
             default.map_or("DROP DEFAULT".into(), |default| format!("SET DEFAULT {default}"));
         Ok(format!(

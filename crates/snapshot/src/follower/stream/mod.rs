@@ -143,13 +143,14 @@ impl DatabaseStream {
             schema_check: None,
             divergence: None,
         };
-        stream.load_tables(tables).map(|()| stream)
+        stream.load_tables(tables);
+        Ok(stream)
     }
 
     /// Masks the changes that follow as those of `schema`.
-    fn load_tables(&mut self, SourceTables { schema, .. }: &SourceTables) -> Result<()> {
+    fn load_tables(&mut self, SourceTables { schema, .. }: &SourceTables) {
         let (mut tables, history) =
-            (select_tables(&self.builder.config, schema)?, &self.state.history);
+            (select_tables(&self.builder.config, schema), &self.state.history);
         tables.retain(|table| !history.detached_oids.contains(&table.oid));
         self.masker.lock().load_tables(schema, &tables, &self.builder.masker, history);
         let describe = |table: &&Table| {
@@ -157,7 +158,6 @@ impl DatabaseStream {
             ((table.root_name.schema.clone(), table.root_name.name.clone()), columns)
         };
         self.logged_tables = tables.iter().map(describe).collect();
-        Ok(())
     }
 
     /// Like [`new`](Self::new), for a state that was saved earlier.
@@ -417,7 +417,8 @@ impl DatabaseStream {
 
     /// Continues the log in the segment of the generation at `timestamp`, which has all that is applied.
     pub(super) fn start_segment(&mut self, timestamp: Timestamp) -> Result<()> {
-        self.state.history.is_generation_outdated = false;
+        let history = &mut self.state.history;
+        history.is_generation_outdated = !history.required_columns.is_empty();
         let context = self.encode_context();
         self.applier.start_segment(&self.builder.store, timestamp, context)
     }
@@ -438,12 +439,9 @@ impl DatabaseStream {
     }
 }
 
-fn list_file_nodes(
-    builder: &SnapshotBuilder,
-    schema: &DatabaseSchema,
-) -> Result<BTreeMap<u32, u32>> {
-    Ok(select_tables(&builder.config, schema)?
+fn list_file_nodes(builder: &SnapshotBuilder, schema: &DatabaseSchema) -> BTreeMap<u32, u32> {
+    select_tables(&builder.config, schema)
         .iter()
         .map(|table| (table.oid, table.file_node))
-        .collect())
+        .collect()
 }

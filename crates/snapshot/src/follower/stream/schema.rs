@@ -14,7 +14,7 @@ use crate::error::{Result, SnapshotError};
 use crate::follower::overlap::create_restore_error;
 use crate::follower::table_versions::{TableVersions, read_table_versions};
 use crate::schema::DatabaseSchema;
-use crate::{SnapshotBuilder, Source};
+use crate::{SnapshotBuilder, Source, quote_identifier};
 
 const MAX_SCHEMA_CHECK_INTERVAL: Duration = Duration::from_mins(5);
 /// A generation fails if production's schema changes again after this many migrations.
@@ -22,14 +22,14 @@ const MAX_MIGRATION_COUNT: usize = 3;
 
 /// Production's tables at one moment.
 pub(in crate::follower) struct SourceTables {
-    pub(super) schema: DatabaseSchema,
+    pub(in crate::follower) schema: DatabaseSchema,
     pub(in crate::follower) versions: TableVersions,
 }
 
 impl SourceTables {
     pub(super) async fn read(builder: &SnapshotBuilder, view: &SourceView) -> Result<Self> {
         let schema = DatabaseSchema::read(&view.client).await?;
-        let tables = select_tables(&builder.config, &schema)?;
+        let tables = select_tables(&builder.config, &schema);
         let versions = read_table_versions(&view.client, &schema, &tables).await?;
         Ok(Self { schema, versions })
     }
@@ -65,7 +65,7 @@ impl Definitions {
         let schema = DatabaseSchema::read(&view.client).await?;
         let SchemaDefinition { digest, objects, .. } =
             SchemaDefinition::read(builder, view, &schema, programs).await?;
-        Ok(Self { digest, objects, file_nodes: list_file_nodes(builder, &schema)? })
+        Ok(Self { digest, objects, file_nodes: list_file_nodes(builder, &schema) })
     }
 }
 
@@ -127,7 +127,7 @@ impl DatabaseStream {
             for _ in 0..=MAX_MIGRATION_COUNT {
                 if self.check_definitions(definitions).await? {
                     return match self.state.history.detached_oids.is_empty() {
-                        true => Ok(()),
+                        true => self.add_null_constraints().await,
                         false => {
                             Err(SnapshotError::Diverged("it lacks a detached partition".into()))
                         }
@@ -141,6 +141,34 @@ impl DatabaseStream {
         self.record_divergence(result)
     }
 
+    /// Makes the `required_columns` of the history `NOT NULL`, once the stream has passed their backfill.
+    async fn add_null_constraints(&mut self) -> Result<()> {
+        let columns = self.state.history.required_columns.clone();
+        if columns.is_empty() {
+            return Ok(());
+        }
+        self.catch_up().await?;
+        let format_statement = |(oid, name): &(u32, String)| {
+            let table = self.state.objects.as_ref()?.tables.get(oid);
+            let table = table.filter(|table| table.columns.contains_key(name))?.quote_name();
+            Some(format!("ALTER TABLE {table} ALTER {} SET NOT NULL;\n", quote_identifier(name)))
+        };
+        let script = String::from_iter(columns.iter().filter_map(format_statement));
+        self.target.execute_migration(&script).await?;
+        self.applier.log_migration(&script);
+        self.state.history.required_columns.retain(|column| !columns.contains(column));
+        self.log_context();
+        Ok(())
+    }
+
+    /// Whether `objects` lacks a table or a column that the follower has.
+    fn has_removed_columns(&self, objects: &SchemaObjects) -> bool {
+        self.state.objects.iter().flat_map(|known| &known.tables).any(|(oid, known)| {
+            let table = objects.tables.get(oid);
+            table.is_none_or(|it| known.columns.keys().any(|name| !it.columns.contains_key(name)))
+        })
+    }
+
     /// Returns false if the follower's schema had to change, so that `definitions` may be outdated.
     async fn check_definitions(&mut self, definitions: Result<Definitions>) -> Result<bool> {
         if let Err(SnapshotError::Promoted) = definitions {
@@ -151,6 +179,10 @@ impl DatabaseStream {
         if digest != self.state.definition_digest
             || !file_nodes.keys().eq(self.state.file_nodes.keys())
         {
+            // The stream can still have changes of what is dropped, which only the current masker can read.
+            if !self.needs_migration && self.has_removed_columns(&objects) {
+                self.catch_up().await?;
+            }
             self.migrate_schema(None).await?;
             return Ok(false);
         }
@@ -191,7 +223,7 @@ impl DatabaseStream {
         let current_nodes = list_file_nodes(
             &self.builder,
             &SourceTables::read_current(&self.builder).await?.schema,
-        )?;
+        );
         self.applier
             .applied
             .truncated_tables

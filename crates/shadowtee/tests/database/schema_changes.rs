@@ -1,0 +1,126 @@
+//! The change log continues across the changes of production's schema that the follower repeats.
+
+use std::time::Duration;
+
+use shadowtee_snapshot::{Generator, is_slot_taken_over};
+
+use crate::change_log::Followed;
+use crate::divergence::{count_rows_until_end, reload_follower};
+use crate::fixture::*;
+
+const SCHEMA: &str = "SET ROLE app; CREATE TABLE customers (id int PRIMARY KEY);
+    CREATE TABLE orders (id int PRIMARY KEY, customer_id int REFERENCES customers, total int);
+    CREATE TABLE archive (PRIMARY KEY (id)) INHERITS (orders);
+    INSERT INTO customers VALUES (1); INSERT INTO orders VALUES (1, 1, 5); INSERT INTO archive VALUES (2, 1, 6)";
+const QUERIES: [&str; 4] = [
+    "SELECT * FROM customers ORDER BY id",
+    "SELECT * FROM orders ORDER BY id",
+    "SELECT table_name, column_name, is_nullable, column_default FROM information_schema.columns \
+     WHERE table_schema = 'public' ORDER BY 1, 2",
+    "SELECT conname FROM pg_constraint WHERE oid >= 16384 ORDER BY 1",
+];
+
+async fn start_followed() -> Followed {
+    Followed::start(&find_system_programs(), SCHEMA, KEEP_ALL_POLICY).await
+}
+
+/// Commits each of `changes`, and checks that the log continues into a generation that equals production.
+async fn check_changes(followed: &mut Followed, changes: &[&str]) {
+    for change in changes {
+        assert_eq!(count_rows_until_end(followed, change).await, None, "{change}");
+        let snapshot = followed.generator.create_snapshot().await.unwrap();
+        assert!(followed.read_through_now().await.is_some(), "{change}");
+        let shadow = followed.fixture.start_shadow_on(&snapshot).await;
+        for query in QUERIES {
+            let expected = query_text(&followed.production, query).await;
+            assert_eq!(shadow.query(query).await, expected, "{change}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeats_a_required_column_with_a_backfill() {
+    let change = "ALTER TABLE customers ADD rank int; INSERT INTO customers VALUES (2);
+        UPDATE customers SET rank = id; ALTER TABLE customers ALTER rank SET NOT NULL";
+    check_changes(&mut start_followed().await, &[change]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeats_the_columns_of_an_inheritance_parent_and_drops_a_foreign_key() {
+    let changes = [
+        "UPDATE orders SET total = 7; ALTER TABLE orders ADD fee int DEFAULT 3; UPDATE archive SET total = 8",
+        "ALTER TABLE orders DROP customer_id; UPDATE orders SET fee = 4",
+    ];
+    check_changes(&mut start_followed().await, &changes).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_of_empty_tables_can_be_recreated_and_dropped() {
+    let mut followed = start_followed().await;
+    followed.generator.stop().await.unwrap();
+    let create =
+        "SET ROLE app; CREATE TABLE staging (id int PRIMARY KEY); INSERT INTO staging VALUES (1)";
+    followed.production.batch_execute(create).await.unwrap();
+    followed.fixture.builder.config.snapshot.empty_tables = vec!["staging".into()];
+    followed.generator = Generator::start(followed.fixture.builder.clone()).await.unwrap();
+    let recreate = format!("DROP TABLE staging; {create}");
+    check_changes(&mut followed, &["", &recreate, "DROP TABLE staging"]).await;
+    followed.generator.stop().await.unwrap();
+    followed.generator = Generator::start(followed.fixture.builder.clone()).await.unwrap();
+    check_changes(&mut followed, &[create]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_ends_without_a_schema_check_when_a_table_gets_its_first_child() {
+    let script = "SET ROLE app; CREATE TABLE events (id int PRIMARY KEY); CREATE TABLE later (id int PRIMARY KEY)";
+    let mut followed = Followed::start(&find_system_programs(), script, KEEP_ALL_POLICY).await;
+    followed.production.batch_execute("ALTER TABLE later INHERIT events").await.unwrap();
+    // The first batch after the check's interval of 1 s notices it.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(followed.read_through_now().await, None);
+    reload_follower(&mut followed).await;
+    assert_eq!(followed.commit("INSERT INTO later VALUES (1)").await.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the log lacks the update")]
+async fn a_column_that_is_dropped_while_the_node_is_stopped_keeps_its_earlier_changes() {
+    let mut followed = start_followed().await;
+    followed.generator.stop().await.unwrap();
+    followed.production.batch_execute("UPDATE ONLY orders SET total = 77").await.unwrap();
+    followed.production.batch_execute("ALTER TABLE orders DROP total").await.unwrap();
+    followed.generator = Generator::start(followed.fixture.builder.clone()).await.unwrap();
+    let transactions = followed.read_through_now().await.unwrap();
+    assert!(format!("{transactions:?}").contains("\"77\""), "the log lacks the update");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the log has ended")]
+async fn a_column_can_follow_one_that_was_added_and_dropped_unseen() {
+    let mut followed = start_followed().await;
+    followed.commit("ALTER TABLE customers ADD draft int; ALTER TABLE customers DROP draft").await;
+    followed.commit("ALTER TABLE customers ADD rank int; UPDATE customers SET rank = 1").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stopped_follower_knows_that_another_has_consumed_its_slot() {
+    let Followed { fixture, generator, production, .. } = start_followed().await;
+    generator.stop().await.unwrap();
+    let (config, store) = (&fixture.builder.config, &fixture.builder.store);
+    production.batch_execute("INSERT INTO customers VALUES (2)").await.unwrap();
+    assert!(!is_slot_taken_over(config, store).await.unwrap());
+    let advance = "SELECT pg_replication_slot_advance('shadowtee', pg_current_wal_flush_lsn())";
+    wait_until_ok(async || {
+        production
+            .batch_execute("INSERT INTO customers SELECT max(id) + 1 FROM customers")
+            .await
+            .unwrap();
+        production.batch_execute(advance).await.map_err(|error| error.to_string())?;
+        is_slot_taken_over(config, store)
+            .await
+            .unwrap()
+            .then_some(())
+            .ok_or("not taken over".into())
+    })
+    .await;
+}
