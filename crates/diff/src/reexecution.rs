@@ -69,6 +69,8 @@ pub struct Reexecution {
     recorded_cause: Option<InconclusiveReason>,
     /// Whether production has a value too that the first round took for a random one of the control.
     has_production_draw: bool,
+    /// Whether the last round was to have new processes.
+    has_requested_processes: bool,
     is_measuring: bool,
     /// The profile's version when `results` were computed.
     profile_version: u64,
@@ -97,6 +99,7 @@ impl Reexecution {
             replaced_results: Vec::new(),
             recorded_cause: None,
             has_production_draw: false,
+            has_requested_processes: false,
             is_measuring: false,
             profile_version: comparator.profile_version(),
             decision: Decision::Repeat(Repetition::default()),
@@ -205,6 +208,7 @@ impl Reexecution {
         let scope =
             Scope::new(&comparator.settings, &route, round.production.capture.header.timestamp);
         let mut is_repeated_exactly = false;
+        let requests_processes = self.get_repetition().is_some_and(|it| it.needs_new_processes);
         if let Some(previous) = self.rounds.last() {
             is_repeated_exactly = previous.input_id == round.input_id;
             // A value is no noise if it follows from the time, and one of the two times gives production's.
@@ -218,6 +222,10 @@ impl Reexecution {
                 if previous.has_new_processes == round.has_new_processes {
                     self.record_control_differences(comparator, &deviations);
                     self.control_changes.add_deviations(&deviations, inputs, self.rounds.len());
+                } else if self.has_requested_processes && requests_processes {
+                    // The engine takes no process for a new one whose control has just taken another path.
+                    let paths = Vec::from_iter(deviations.iter().filter(|it| it.is_structural()).cloned());
+                    self.control_changes.add_deviations(&paths, inputs, self.rounds.len());
                 }
                 scope.learn_variations(
                     &deviations,
@@ -227,6 +235,7 @@ impl Reexecution {
                 );
             }
         }
+        self.has_requested_processes = requests_processes;
         scope.notes.take();
         let result = self.assess_round(&scope, &round);
         if is_repeated_exactly && !self.is_reproduced() && result.is_control_usable {
