@@ -9,6 +9,8 @@
 **Fix.** The check needs two successes, two failures and a success. No time passes between the first two, so a rate limit fails the second. It runs only if the failed execution began before a time at which its service had been awake.
 That condition alone left TIMERS-6 failing, since a poller is awake at the end of each whole window.
 
-**Still open.** An error that a clock reset can cause is cleared in a request that did follow one, even if it has a second cause.
+The reset must also cause the same error, on each side that has failed: the same status, and the same words in the body.
 
-**Tests.** `timers/alternating_failure_is_taken_for_clock_reset.py`, `timers/wrong_rate_limit_is_taken_for_clock_reset.py`.
+**Still open.** A second cause with the same status and body, such as a generic error page, is cleared in a request that did follow a reset. Only the service's log tells the two apart.
+
+**Tests.** `a_clock_reset_explains_only_the_error_that_it_causes`, `timers/alternating_failure_is_taken_for_clock_reset.py`, `timers/wrong_rate_limit_is_taken_for_clock_reset.py`.

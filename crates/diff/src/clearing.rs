@@ -35,8 +35,8 @@ pub(crate) struct ControlChanges(Vec<ControlChange>);
 struct ControlChange {
     deviation: Deviation,
     inputs: Inputs,
-    /// That of the later execution.
-    round_index: usize,
+    /// That of the later execution, or `None` if that repeats a replaced one.
+    round_index: Option<usize>,
 }
 
 /// Whether the two values of `term` may differ only because those of `change` do.
@@ -55,7 +55,7 @@ impl ControlChanges {
         &mut self,
         deviations: &[Deviation],
         inputs: Inputs,
-        round_index: usize,
+        round_index: Option<usize>,
     ) {
         let deviations = deviations.iter().cloned();
         self.0.extend(deviations.map(|deviation| ControlChange { deviation, inputs, round_index }));
@@ -68,9 +68,11 @@ impl ControlChanges {
         self.0.iter().filter(|change| change.deviation.is_at(at))
     }
 
-    /// Whether the control has changed in the field of `at` just before or after the round at `round_index`.
-    pub(crate) fn has_change_near(&self, at: &Deviation, round_index: usize) -> bool {
-        self.list_changes(at).any(|it| (round_index..=round_index + 1).contains(&it.round_index))
+    /// Whether the control has changed in the field of `at` just before or after the round at `round_index`, or
+    /// without an index, after a replaced execution.
+    pub(crate) fn has_change_near(&self, at: &Deviation, round_index: Option<usize>) -> bool {
+        let indexes = [round_index, round_index.map(|index| index + 1)];
+        self.list_changes(at).any(|change| indexes.contains(&change.round_index))
     }
 
     /// Whether the control has had the path or the terms that the candidate has in `found`.

@@ -221,11 +221,12 @@ impl Reexecution {
                 // A restart may have erased what the control's rows depend on, and that is no variation.
                 if previous.has_new_processes == round.has_new_processes {
                     self.record_control_differences(comparator, &deviations);
-                    self.control_changes.add_deviations(&deviations, inputs, self.rounds.len());
+                    self.control_changes.add_deviations(&deviations, inputs, Some(self.rounds.len()));
                 } else if self.has_requested_processes && requests_processes {
                     // The engine takes no process for a new one whose control has just taken another path.
-                    let paths = Vec::from_iter(deviations.iter().filter(|it| it.is_structural()).cloned());
-                    self.control_changes.add_deviations(&paths, inputs, self.rounds.len());
+                    let paths =
+                        Vec::from_iter(deviations.iter().filter(|it| it.is_structural()).cloned());
+                    self.control_changes.add_deviations(&paths, inputs, Some(self.rounds.len()));
                 }
                 scope.learn_variations(
                     &deviations,

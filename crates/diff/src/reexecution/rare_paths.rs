@@ -34,7 +34,8 @@ impl Reexecution {
                 let side = match clearance {
                     None | Some(Clearance::RarePath) => Some(Side::Candidate),
                     Some(Clearance::ControlVariation) => {
-                        self.control_changes.has_change_near(found, index).then_some(Side::Control)
+                        let index = Some(index).filter(|&index| index < self.rounds.len());
+self.control_changes.has_change_near(found, index).then_some(Side::Control)
                     }
                     Some(_) => continue,
                 };

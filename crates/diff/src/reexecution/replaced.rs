@@ -4,6 +4,7 @@ use super::Reexecution;
 use crate::clearing::find_clearance;
 use crate::comparator::Comparator;
 use crate::decision::Conditions;
+use crate::profile::Inputs;
 use crate::round::{Round, RoundResult};
 use crate::scope::Scope;
 
@@ -69,7 +70,11 @@ impl Reexecution {
         comparator: &Comparator,
         execution: ReplacedExecution,
     ) {
-        let result = execution.assess(&self.create_scope(comparator));
+        let scope = self.create_scope(comparator);
+        let result = execution.assess(&scope);
+        let changes = execution.repetition.as_ref().map(|it| it.compare_repetition(&scope, &execution.round));
+        // The two pairs remember different requests.
+        self.control_changes.add_deviations(&changes.unwrap_or_default(), Inputs::Different, None);
         self.shown_fields = self.list_shown_fields(&execution, &result);
         self.replaced_results.push(result);
         self.replaced_executions.push(execution);

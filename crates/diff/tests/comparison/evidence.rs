@@ -2,7 +2,8 @@
 
 use std::cell::Cell;
 
-use shadowtee_verdict::RunSummary;
+use shadowtee_diff::{Measuring, Reexecution, Repetition, ReplacedExecution};
+use shadowtee_verdict::{InconclusiveReason, RunSummary, VerdictKind};
 
 use crate::support::*;
 
@@ -215,4 +216,37 @@ fn a_wrong_amount_beside_a_random_path_is_a_mismatch() {
         }
     }
     assert!(unreproduced_count <= 2, "{unreproduced_count}");
+}
+
+/// Returns the verdict of a request whose rounds are clean. The control and the candidate have written the
+/// `amounts` in an execution on the serving pair that was replaced, and in its repetition.
+fn decide_with_replaced_execution(amounts: [[u32; 2]; 2]) -> VerdictKind {
+    let write_amount = |amount| write(&[("charges", "", &format!("id=1,amount={amount}"))]);
+    let mut session = Session::new();
+    let production = session.build_production(build_request("POST /a", ""), write(&[]));
+    let execute = |session: &mut Session, [control, candidate]: [u32; 2], repetition| {
+        session.execute_round(&production, &|it| write_amount(it.select(control, candidate)), repetition)
+    };
+    let [round, repetition, first] = [amounts[0], amounts[1], [700; 2]].map(|it| execute(&mut session, it, Repetition::default()));
+    let mut rounds = Reexecution::from_first_execution(&session.comparator, first, Vec::new(), Measuring::IfDue);
+    let execution = ReplacedExecution { round, is_serving: true, repetition: Some(repetition) };
+    rounds.add_replaced_execution(&session.comparator, execution);
+    while let Some(repetition) = rounds.get_repetition() {
+        let round = execute(&mut session, [700; 2], repetition);
+        rounds.add_round(&session.comparator, round);
+    }
+    rounds.finish(&session.comparator, &mut session.state).verdict.kind
+}
+
+#[test]
+fn a_replaced_execution_counts_unless_its_inputs_or_the_control_explain_it() {
+    let unexplained = VerdictKind::Inconclusive(InconclusiveReason::NotReproduced);
+    for (amounts, expected) in [
+        ([[500, 450], [500, 500]], unexplained),
+        ([[500, 450], [0, 0]], unexplained),
+        ([[500, 450], [500, 450]], VerdictKind::Match),
+        ([[500, 450], [450, 450]], VerdictKind::Match),
+    ] {
+        assert_eq!(decide_with_replaced_execution(amounts), expected, "{amounts:?}");
+    }
 }

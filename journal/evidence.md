@@ -1,0 +1,44 @@
+# What clears a difference
+
+## The problem
+
+Testers (models) got six ordinary regressions through the gate (ENGINE-7, 10, 11, 13, 15 and 16). Each had differed in an execution, and something had discarded that: a fact about the
+route, noise elsewhere in the field, or a caller that preferred another execution.
+
+## The design
+
+- `find_clearance` in `crates/diff/src/clearing.rs` is the only function that clears a deviation of the candidate, and it names one of five reasons. `decide_verdict` applies it to every outcome,
+  also to an inconclusive one. `withhold_verdict` only excuses the confirmed fields of a mismatch.
+- `RequestReplay::keep_difference` keeps the first execution and each one of `execute_again`. Callers still choose which execution is nearest to production, but their choice discards nothing.
+- The summary counts rare paths for each side, and the gate decides them.
+
+These executions are not kept: those on a split view or with a missing input, probes with deliberately altered inputs (cleared columns, substitutes, hidden keys, clock resets), the other form of
+a request, and a session's repeated earlier requests. A revised verdict starts with new evidence, and `decide_request` keeps a first verdict with a wrong response or a wrong value in a call.
+
+## Options
+
+| Question | Option | Result |
+|---|---|---|
+| Where to keep executions | In `ExecutorPair::execute`, which all of them pass | Rejected by reading. Jobs' effects are removed only later, and dropping all late effects makes work that moved behind the response look missing. |
+| | In `decide` and `execute_again` | Chosen |
+| What shows that the control varies | Comparing every two rounds | Rejected: quadratic. Consecutive rounds show every change, and were compared already. |
+| | Any change in the field | A sequence's value changes with the inputs (SERIAL-2), and a random code hides an amount (ENGINE-7). |
+| | A change in the same term with equal inputs, or to the candidate's value | Chosen |
+| A rare path | More rounds | 64 rounds show a path of 1% in 47% of the cases. |
+| | Counts in the worker alone | The candidate is first in half of the runs. |
+| | Counts in the summary too | Chosen. It needs version 4 of the summary. |
+
+## What failed
+
+- Balanced counts first cleared a difference at once. In a field with a frequent choice, the control's count is large, and a candidate that ignored a stored choice matched in the simulation. A rare path now needs
+  16 rounds, may be in at most 4 of them, and may not replace a value of the request.
+- Counting the control's draws in every round favored it, since only the candidate's draws cause further rounds. A candidate with 8.3% against 1% passed in 1 of 10 simulated runs of 600 requests. Only a request's
+  first difference counts now, and none of the 10 passes, while all 10 with equal rates do.
+- The test of a fixed control took a part that each process draws for a regression, in 1 of 300 generated services. It now skips such a field unless that is a choice.
+- The script of ENGINE-4 still failed on 2 of 12 routes. The first guess was that the engine counts no process as new whose control has just taken another path, so that this change was not recorded. With that fixed, 1 of 12 failed.
+  When the control alone inserts the row, production has no counterpart, so a search replaces the execution, and the missing row became the candidate's. The control's change between a replaced execution and its repetition now counts.
+
+## A correction of the rule
+
+"If the control equals production, the comparison is exact" cannot hold for a choice: the control has production's value by chance in half of the requests. It holds for a value of the request. For any
+other, the control must stay constant while the candidate differs 16 times.
