@@ -221,7 +221,11 @@ impl Reexecution {
                 // A restart may have erased what the control's rows depend on, and that is no variation.
                 if previous.has_new_processes == round.has_new_processes {
                     self.record_control_differences(comparator, &deviations);
-                    self.control_changes.add_deviations(&deviations, inputs, Some(self.rounds.len()));
+                    self.control_changes.add_deviations(
+                        &deviations,
+                        inputs,
+                        Some(self.rounds.len()),
+                    );
                 } else if self.has_requested_processes && requests_processes {
                     // The engine takes no process for a new one whose control has just taken another path.
                     let paths =

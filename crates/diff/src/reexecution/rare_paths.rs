@@ -35,7 +35,7 @@ impl Reexecution {
                     None | Some(Clearance::RarePath) => Some(Side::Candidate),
                     Some(Clearance::ControlVariation) => {
                         let index = Some(index).filter(|&index| index < self.rounds.len());
-self.control_changes.has_change_near(found, index).then_some(Side::Control)
+                        self.control_changes.has_change_near(found, index).then_some(Side::Control)
                     }
                     Some(_) => continue,
                 };

@@ -72,7 +72,8 @@ impl Reexecution {
     ) {
         let scope = self.create_scope(comparator);
         let result = execution.assess(&scope);
-        let changes = execution.repetition.as_ref().map(|it| it.compare_repetition(&scope, &execution.round));
+        let changes =
+            execution.repetition.as_ref().map(|it| it.compare_repetition(&scope, &execution.round));
         // The two pairs remember different requests.
         self.control_changes.add_deviations(&changes.unwrap_or_default(), Inputs::Different, None);
         self.shown_fields = self.list_shown_fields(&execution, &result);

@@ -225,10 +225,16 @@ fn decide_with_replaced_execution(amounts: [[u32; 2]; 2]) -> VerdictKind {
     let mut session = Session::new();
     let production = session.build_production(build_request("POST /a", ""), write(&[]));
     let execute = |session: &mut Session, [control, candidate]: [u32; 2], repetition| {
-        session.execute_round(&production, &|it| write_amount(it.select(control, candidate)), repetition)
+        session.execute_round(
+            &production,
+            &|it| write_amount(it.select(control, candidate)),
+            repetition,
+        )
     };
-    let [round, repetition, first] = [amounts[0], amounts[1], [700; 2]].map(|it| execute(&mut session, it, Repetition::default()));
-    let mut rounds = Reexecution::from_first_execution(&session.comparator, first, Vec::new(), Measuring::IfDue);
+    let [round, repetition, first] = [amounts[0], amounts[1], [700; 2]]
+        .map(|it| execute(&mut session, it, Repetition::default()));
+    let mut rounds =
+        Reexecution::from_first_execution(&session.comparator, first, Vec::new(), Measuring::IfDue);
     let execution = ReplacedExecution { round, is_serving: true, repetition: Some(repetition) };
     rounds.add_replaced_execution(&session.comparator, execution);
     while let Some(repetition) = rounds.get_repetition() {
