@@ -7,12 +7,33 @@ use shadowtee_verdict::Side;
 
 use crate::channel::{OwnRows, RowVersions};
 use crate::comparator::Comparator;
+use crate::deviation::Deviation;
 use crate::identifier::{SessionState, learn_identifiers};
 use crate::pair::Relation;
 use crate::profile::Inputs;
 use crate::round::{EffectSelection, Round};
+use crate::scope::Scope;
+
+impl Scope<'_> {
+    /// Whether the control varies where the sides have `deviation`, and the candidate has never been blamed there.
+    pub(crate) fn is_chance(&self, deviation: &Deviation) -> bool {
+        let (profile, field) = (self.profile(), &deviation.field);
+        profile.does_control_vary(self.route, field)
+            && !profile.is_regression(self.route, field)
+            && !profile.is_intermittent(self.route, field)
+            && self.find_acceptance(deviation).is_none()
+    }
+}
 
 impl Comparator {
+    /// Whether the sides of `round` have written different values to a store by chance.
+    pub fn has_random_write(&self, round: &Round) -> bool {
+        self.use_scope(round, |scope| {
+            let deviations = round.compare_sides(scope).deviations;
+            deviations.iter().any(|found| !found.channel.is_captured() && scope.is_chance(found))
+        })
+    }
+
     /// Returns the `logged_rows` to which a side wrote other values in the `effects` of `round`.
     /// `keys` are the generated keys as production and the control have them.
     pub fn list_own_rows(

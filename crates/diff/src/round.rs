@@ -230,7 +230,7 @@ impl Round {
     }
 
     /// The rows come first, because their keys explain values in the messages.
-    fn compare_sides(&self, scope: &Scope) -> Findings {
+    pub(crate) fn compare_sides(&self, scope: &Scope) -> Findings {
         let Self { production, control, candidate, .. } = self;
         let mut pair = self.create_pair(scope, Relation::Sides);
         pair.compare_rows(control.list_rows(), candidate.list_rows());

@@ -17,6 +17,11 @@ use super::commits::Counterparts;
 
 /// A shorter identifier is a part of other values by chance.
 const MIN_SUBSTRING_LENGTH: usize = 8;
+/// A session reads production's values in place of its older rows. Each execution loads the others.
+const MAX_ROW_COUNT: usize = 1024;
+/// These limit the identifiers that one request's rows add. A request that has another gets production's values.
+const MAX_MAPPING_COUNT: usize = 64;
+const MAX_MAPPING_LENGTH: usize = 128;
 
 /// Whether the sides' responses have only production's values, which spares most requests a comparison.
 fn has_equal_responses(round: &Round) -> bool {
@@ -60,8 +65,16 @@ impl<'a> Writes<'a> {
             return OwnWrite::default();
         }
         let Self { comparator, round, effects, counterparts, .. } = self;
-        let OwnRows { rows, mappings, reordered_rows } =
+        let OwnRows { mut rows, mut mappings, mut reordered_rows } =
             comparator.list_own_rows((round, effects), &logged_rows, &counterparts.keys);
+        rows.truncate(MAX_ROW_COUNT);
+        reordered_rows.truncate(MAX_ROW_COUNT);
+        // These must not evict the identifiers that the client has got. A long or composite one costs the most.
+        mappings.retain(|[production, ..]| {
+            production.len() <= MAX_MAPPING_LENGTH
+                && production.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_".contains(&it))
+        });
+        mappings.truncate(MAX_MAPPING_COUNT);
         OwnWrite { rows, mappings, reordered_rows, ..OwnWrite::default() }
     }
 

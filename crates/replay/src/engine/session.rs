@@ -59,6 +59,8 @@ pub(crate) struct SessionMemory {
     pub(super) identifiers: SessionIdentifiers,
     /// What the sides wrote where production's rows have other values.
     pub(super) own_values: OwnValues,
+    /// Whether its Redis keys, or its rows without a change log, have values that the sides have drawn.
+    pub(super) has_random_write: bool,
     /// How many values of each sequence's reserved range its patches may hold.
     pub(super) sequence_offset: u64,
     /// How many of its requests have added late writes after it had continued.

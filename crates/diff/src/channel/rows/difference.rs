@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{ColumnSchema, RowChange, RowOperation};
 use shadowtee_verdict::DifferenceKind;
@@ -77,7 +78,14 @@ impl Pair<'_> {
         candidate: impl Iterator<Item = &'r RowChange>,
         production_keys: &[(String, String)],
     ) -> Vec<RowDifference> {
-        let (pairs, unpaired) = self.pair_rows(control, candidate);
+        let (pairs, mut unpaired) = self.pair_rows(control, candidate);
+        let deviations = self.findings.deviations.iter();
+        let random_fields = HashSet::from_iter(
+            deviations.filter(|found| self.scope.is_chance(found)).map(|found| &found.field),
+        );
+        unpaired.retain(|(_, row)| {
+            random_fields.is_empty() || !random_fields.contains(&row.format_field())
+        });
         let side_keys = self.findings.new_keys.clone();
         let extra_rows = unpaired.iter().filter(|it| it.0 == DifferenceKind::Extra);
         let extra_keys = ExtraKeys::new(&pairs, extra_rows.map(|it| it.1));
@@ -131,8 +139,8 @@ impl Pair<'_> {
             let findings = &mut self.findings;
             self.scope.remove_side_noise(findings, Inputs::Equal, None, ReuseCheck::Skipped);
             // A rule decides what is reported. The session must read its own write regardless.
-            let is_different =
-                !findings.deviations.is_empty() || !self.scope.notes.take().used_rules.is_empty();
+            let is_different = !findings.deviations.iter().all(|found| self.scope.is_chance(found))
+                || !self.scope.notes.take().used_rules.is_empty();
             let old_values = (control.get_old_value(left), candidate.get_old_value(right));
             let is_written = old_values != (control.get_value(left), candidate.get_value(right));
             // Two random values end no earlier difference, and each side keeps its own as an `OwnRow`.

@@ -36,6 +36,12 @@ impl<'a> Row<'a> {
         self.operation == RowOperation::Update && self.old_values == self.new_values
     }
 
+    /// Returns the field of a difference in the whole row.
+    pub(super) fn format_field(&self) -> String {
+        let operation = format!("{:?}", self.operation).to_lowercase();
+        format!("{} {operation}", format_table_name(self.table))
+    }
+
     pub(super) fn get_group(&self) -> (&'a str, &'a str, RowOperation) {
         (&self.table.schema, &self.table.name, self.operation)
     }

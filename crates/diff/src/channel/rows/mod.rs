@@ -233,8 +233,7 @@ impl Pair<'_> {
         let value = Some(Operand::Owned(Value::Object(members.collect())));
         let (reference, actual) =
             if kind == DifferenceKind::Missing { (value, None) } else { (None, value) };
-        let operation = format!("{:?}", row.operation).to_lowercase();
-        let field = format!("{} {operation}", format_table_name(row.table));
+        let field = row.format_field();
         self.add_delta(Channel::Rows, &Delta { field, kind, reference, actual });
     }
 

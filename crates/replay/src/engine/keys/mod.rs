@@ -120,6 +120,11 @@ impl KeyActivity {
         !self.changes.is_empty()
     }
 
+    pub fn has_changed_stream(&self) -> bool {
+        let mut states = self.changes.iter().filter_map(|(_, change)| change.new_state.as_ref());
+        states.any(|entry| matches!(entry.value, Value::Stream(_)))
+    }
+
     pub fn has_access(&self) -> bool {
         !self.accessed_keys.is_empty()
     }

@@ -12,14 +12,12 @@ use shadowtee_diff::{OwnColumn, OwnRow, Round, SessionState};
 use shadowtee_state::{Assignment, PatchOperation};
 use shadowtee_verdict::Side;
 
-use super::{MIN_SUBSTRING_LENGTH, contains_identifier};
+use super::{MAX_ROW_COUNT, MIN_SUBSTRING_LENGTH, contains_identifier};
 use crate::engine::patch::{TableId, has_key, identify_table};
 use crate::engine::words::list_texts;
 
-/// Beyond this, a session reads production's values in place of its oldest writes.
-const MAX_BYTE_COUNT: usize = 4 << 20;
-/// What a row costs besides its values. Each execution loads it.
-const ROW_BYTE_COUNT: usize = 1 << 10;
+/// Like [`MAX_ROW_COUNT`], for the values.
+const MAX_BYTE_COUNT: usize = 16 << 20;
 /// The newest write of a column may follow its response, so the next request can still see the previous one.
 const VERSION_COUNT: usize = 2;
 
@@ -111,8 +109,7 @@ impl OwnWrite {
 
     fn count_bytes(&self) -> usize {
         let values = self.list_columns().filter_map(|(row, column)| get_versions(row, column));
-        let row_count = self.rows.len() + self.reordered_rows.len();
-        values.flatten().map(str::len).sum::<usize>() + row_count * ROW_BYTE_COUNT
+        values.flatten().map(str::len).sum()
     }
 
     fn is_empty(&self) -> bool {
@@ -197,10 +194,11 @@ impl OwnValues {
         }
         self.writes.push_back(write);
         self.remove_old_versions();
-        let mut byte_count = 0;
+        let (mut byte_count, mut row_count) = (0, 0);
         let excess_index = self.writes.iter().rposition(|write| {
             byte_count += write.count_bytes();
-            byte_count > MAX_BYTE_COUNT
+            row_count += write.rows.len() + write.reordered_rows.len();
+            byte_count > MAX_BYTE_COUNT || row_count > MAX_ROW_COUNT
         });
         let excess_count = excess_index.map_or(0, |index| (index + 1).min(self.writes.len() - 1));
         for write in self.writes.drain(..excess_count) {
@@ -368,5 +366,73 @@ impl OwnValues {
         }
         let rows = self.list_reordered_rows().filter(|_| source == ValueSource::SidesInKeyOrder);
         operations.extend(rows.filter_map(|row| build_update(row, side, |_, _| true)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::engine::fixtures::create_table;
+
+    /// Production wrote `status` to the row `id`, and each side that text after its own name.
+    fn create_write(id: usize, status: &str) -> OwnWrite {
+        let values = ["candidate", "control"].map(|side| Some(Some(format!("{side}-{status}"))));
+        let row = OwnRow {
+            table: create_table(),
+            values: vec![Some(id.to_string()), None, Some(status.into())],
+            columns: vec![OwnColumn { index: 2, values, is_key: false }],
+        };
+        OwnWrite { rows: vec![row], ..OwnWrite::default() }
+    }
+
+    fn add_writes(writes: impl IntoIterator<Item = OwnWrite>) -> OwnValues {
+        let mut values = OwnValues::default();
+        for write in writes {
+            values.add_write((write, Timestamp(1)), &mut SessionState::default());
+        }
+        values
+    }
+
+    fn list_assigned_values(values: &OwnValues, side: Side, source: ValueSource) -> Vec<String> {
+        let mut operations = Vec::new();
+        values.extend_patch(side, source, &mut operations);
+        let get_value = |operation| match operation {
+            PatchOperation::Update { assignments, .. } => match &assignments[..] {
+                [(2, Assignment::Replace { value: Some(value), .. })] => value.clone(),
+                other => panic!("unexpected assignments {other:?}"),
+            },
+            other => panic!("unexpected operation {other:?}"),
+        };
+        operations.into_iter().map(get_value).collect()
+    }
+
+    #[test]
+    fn a_side_gets_the_two_newest_versions_of_a_column_newest_first() {
+        let values = add_writes(["a", "b", "c"].map(|status| create_write(7, status)));
+        let list_values = |side, source| list_assigned_values(&values, side, source);
+        assert_eq!(list_values(Side::Control, ValueSource::Sides), ["control-c", "control-b"]);
+        assert_eq!(list_values(Side::Candidate, ValueSource::Sides)[0], "candidate-c");
+        assert_eq!(list_values(Side::Candidate, ValueSource::Production), [""; 0]);
+    }
+
+    #[test]
+    fn one_row_beyond_the_limit_evicts_only_the_oldest() {
+        let values = add_writes((0..=MAX_ROW_COUNT).map(|id| create_write(id, &id.to_string())));
+        let assigned = list_assigned_values(&values, Side::Control, ValueSource::Sides);
+        assert_eq!((assigned.len(), &*assigned[MAX_ROW_COUNT - 1]), (MAX_ROW_COUNT, "control-1"));
+    }
+
+    #[test]
+    fn a_restored_session_has_the_same_patch_even_if_it_gets_each_write_twice() {
+        let mut values =
+            add_writes([(7, "a"), (8, "b"), (7, "c")].map(|it| create_write(it.0, it.1)));
+        let mut restored = OwnValues::default();
+        let writes = values.take_unsaved(Timestamp(1));
+        for write in writes.iter().chain(&writes) {
+            restored.restore_write(write.clone(), &mut SessionState::default());
+        }
+        let [expected, actual] = [&values, &restored]
+            .map(|values| list_assigned_values(values, Side::Candidate, ValueSource::Sides));
+        assert_eq!((expected.len(), actual), (3, expected));
     }
 }

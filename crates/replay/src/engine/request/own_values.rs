@@ -4,6 +4,7 @@
 //! every repetition of the request alone has that difference. See `journal/own-values.md`.
 
 use std::cell::LazyCell;
+use std::time::Duration;
 
 use shadowtee_diff::{
     EffectSelection, OTHER_PATH_DISTANCE, OTHER_STATUS_DISTANCE, SessionIdentifiers,
@@ -13,6 +14,7 @@ use super::late_rows::Fields;
 use super::{Outcome, RequestReplay};
 use crate::ReplayError;
 use crate::engine::SessionMemory;
+use crate::engine::keys::KeyActivity;
 use crate::engine::own_identifiers::{KeyChoice, ValueSource, Writes};
 use crate::engine::pair::Execution;
 use crate::engine::pool::AllowedHistory;
@@ -28,6 +30,8 @@ const DRAW_COUNT: usize = 6;
 const MAX_DRAW_COUNT: usize = 24;
 /// A route's further fields are tested for each request.
 const MAX_FIELD_COUNT: usize = 256;
+/// The ID of a stream entry is a time, which each Valkey reads with an error of up to a millisecond.
+const STREAM_CLOCK_SKEW: Duration = Duration::from_millis(2);
 
 /// Returns a test of whether the request of `subject` has an identifier.
 fn create_request_test(subject: &Subject) -> impl Fn(&str) -> bool {
@@ -122,11 +126,13 @@ impl RequestReplay<'_> {
                 values.any(|it| it[1] != it[2] && sent.contains(&it[0])),
             )
         };
-        if !has_own_rows && !has_identifier {
+        let has_random_write = self.session.borrow().has_random_write
+            && (!self.has_states || execution.keys.iter().any(KeyActivity::has_access));
+        if !has_own_rows && !has_identifier && !has_random_write {
             return Ok(None);
         }
         let mut best = self.try_hidden_keys(view, execution).await?;
-        if has_own_rows || has_random_token {
+        if has_own_rows || has_random_token || has_random_write {
             let current = best.as_ref().unwrap_or(execution);
             best = self.rule_out_draws(view, current, has_own_rows).await?.or(best);
         }
@@ -379,6 +385,21 @@ impl RequestReplay<'_> {
         Ok(executions?.remove(0))
     }
 
+    /// Records in `session` what can make its sides differ later, although they are equal in `execution`.
+    pub(super) fn record_draws(
+        &self,
+        session: &mut SessionMemory,
+        Execution { round, keys, .. }: &Execution,
+    ) {
+        let has_stream = keys.iter().any(KeyActivity::has_changed_stream);
+        let min_skew = if has_stream { STREAM_CLOCK_SKEW } else { Duration::ZERO };
+        session.identifiers.clock_skew = round.get_next_clock_skew().max(min_skew);
+        session.has_random_write = session.has_random_write
+            || (keys.iter().any(KeyActivity::has_changes)
+                || !self.has_states && round.has_control_rows())
+                && self.engine.context.comparator.has_random_write(round);
+    }
+
     /// Adds to `session` the values in the `effects` of `outcome` that production's rows lack, and with all effects
     /// its identifiers.
     pub(super) fn record_own_values(
@@ -401,7 +422,10 @@ impl RequestReplay<'_> {
                 // The request's own copy has recorded which of them it has used.
                 let is_complete = self.value_source == ValueSource::Sides;
                 let known = if is_complete { &self.identifiers } else { &session.identifiers };
-                if let Some(learned) = writes.learn_own_identifiers(known, &mut write) {
+                let learned = writes.learn_own_identifiers(known, &mut write);
+                if let Some(learned) =
+                    learned.or_else(|| write.mappings.first().map(|_| known.clone()))
+                {
                     session.identifiers = learned;
                 }
             }
