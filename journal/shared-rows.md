@@ -51,7 +51,7 @@ Above 16 shared rows, a match had only the rows whose keys or foreign keys it me
 
 `shadowtee test` and `shadowtee replay` have no commits to follow, and skipped the substitution too. They now substitute without waiting, so 3 correct reads whose writer is
 not in the file are `not_reproduced` instead of mismatches. The test still fails. So does a real regression that reads an added column of a row without a patch, or an added table, but with
-that reason instead of a mismatch. Exporting the writers' sessions would give both a conclusive verdict, and is not built.
+that reason instead of a mismatch. `export` has since come to [add the writers' sessions](bugs/clocked-6-export-lacks-writers.md).
 
 ## What remains
 

@@ -1,4 +1,4 @@
-# An integer enum was patched as a counter, and an added counter was not (ENGINE-19, PROMISE-1)
+# An integer enum was patched as a counter, and an added counter was not (ENGINE-19, PROMISE-1, PROMISE-8)
 
 - **Found by:** testers (models), of the engine and of the promises.
 - **How it showed:** After v1 wrote 2, v2 wrote 5 and another service wrote 3, the candidate read 6. Four increments of

@@ -8,6 +8,8 @@
 - **Fix:** After a gap in its session, neither counts as known. A row is also unknown if production has written it after
   its last difference, anywhere in the retained states. To tell that from a candidate that fails to update its column,
   an executed update leaves an empty difference in a patched row. The verdict is `not_reproduced`, as documented.
+- **What remains:** A sum over a row that was evicted, or whose writer preceded the retained states, can be a mismatch. So
+  can a read of an added table after a dropped copy of another session.
 - **Cost:** One logged difference for each update of a patched row in a table with an added column.
 - **Test:** `dropped_copy_blames_candidate.py` and `read_during_slow_write_mismatches.py` in `tests/cases/faults`, and
   `tests/cases/replay/sum_over_uncopied_writer_is_mismatch.py`

@@ -3,7 +3,7 @@
 //! Requests run concurrently and in several partitions. So each execution of such a route reserves offsets in the
 //! sequences' ranges, from blocks that only its partition uses.
 
-use shadowtee_capture::{RowOperation, SlotRange};
+use shadowtee_capture::{RowOperation, SlotRange, TableSchema};
 use shadowtee_diff::{Observation, Round};
 
 use super::session_rows::LoadedRows;
@@ -31,18 +31,23 @@ fn find_free_offset(slots: SlotRange, min_offset: u64, count: u64) -> u64 {
     }
 }
 
+/// Whether the candidate has inserted more rows than the control into the tables that `is_counted` accepts.
+fn has_extra_insert(round: &Round, is_counted: impl Fn(&TableSchema) -> bool) -> bool {
+    let [candidate, control] = [&round.candidate, &round.control].map(|side| {
+        let inserts = side.list_rows().filter(|row| row.operation == RowOperation::Insert);
+        inserts.filter(|row| is_counted(&row.table)).count()
+    });
+    candidate > control
+}
+
 /// Whether the candidate has inserted more rows than the control, or has written an added table or a table with an
 /// added column.
-fn has_own_rows(Round { candidate, control, .. }: &Round) -> bool {
-    let count_inserts = |side: &Observation| {
-        side.list_rows().filter(|row| row.operation == RowOperation::Insert).count()
-    };
+fn has_own_rows(round @ Round { candidate, control, .. }: &Round) -> bool {
     let list_tables = |side: &Observation| {
         let tables = side.list_rows().map(|row| &row.table);
         foldhash::HashSet::from_iter(tables.map(|it| (identify_table(it), it.columns.len())))
     };
-    count_inserts(candidate) > count_inserts(control)
-        || !list_tables(candidate).is_subset(&list_tables(control))
+    has_extra_insert(round, |_| true) || !list_tables(candidate).is_subset(&list_tables(control))
 }
 
 impl Engine {
@@ -77,7 +82,11 @@ impl RequestReplay<'_> {
         let (comparator, count) = (&self.engine.context.comparator, execution.drawn_sequence_count);
         let mut key_sources = view.key_sources.clone();
         key_sources.retain(|index| counterparts.pairs.iter().any(|pair| pair.1 == *index));
-        let has_foreign_keys = key_sources != view.key_sources && !key_sources.is_empty();
+        let has_foreign_keys = key_sources != view.key_sources
+            && !key_sources.is_empty()
+            && self.engine.production.read_history(|history| {
+                has_extra_insert(&execution.round, |table| history.is_logged(table))
+            });
         // A repetition could lack a regression, whose rows are not shared anyway.
         if !self.has_states
             || self.revision.is_some()

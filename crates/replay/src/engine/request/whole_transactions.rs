@@ -59,10 +59,12 @@ impl RequestReplay<'_> {
         outcome: &Outcome,
         effects: &EffectSelection,
     ) -> EffectSelection {
-        let uncommitted = match outcome.counterparts.own.has_unmatched_write {
-            true => self.list_uncommitted_effects(outcome),
-            false => Vec::new(),
-        };
+        // A log that has stopped also lacks transactions that production has committed.
+        let uncommitted =
+            match outcome.counterparts.own.has_unmatched_write && self.log_end.is_none() {
+                true => self.list_uncommitted_effects(outcome),
+                false => Vec::new(),
+            };
         if uncommitted.is_empty() {
             return effects.clone();
         }
