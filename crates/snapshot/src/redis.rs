@@ -63,7 +63,29 @@ impl<'a> RedisSource<'a> {
         }
     }
 
-    /// Connects, unless there is no `source_url`. It refuses a node of a Redis Cluster.
+    /// Refuses a server that lacks some of production's keys.
+    async fn check_server(&self, connection: &mut MultiplexedConnection) -> Result<()> {
+        let mut pipeline = redis::pipe();
+        pipeline.cmd("INFO").arg("cluster").cmd("INFO").arg("replication");
+        let result = pipeline.query_async(connection).await;
+        let (cluster, replication): (String, String) = result.map_err(|it| self.to_error(it))?;
+        if read_info_field(&cluster, "cluster_enabled") == Some("1") {
+            return Err(SnapshotError::Refused(format!(
+                "database.redis.{}.source_url is a node of a Redis Cluster, which is not supported",
+                self.name
+            )));
+        }
+        match read_info_field(&replication, "master_link_status") {
+            None | Some("up") => Ok(()),
+            Some(status) => Err(self.to_error(RedisError::Server(format!(
+                "source_url is a replica with master_link_status {status}, so its keys may be \
+                 missing or outdated. Restore its link to the primary, or use another server"
+            )))),
+        }
+    }
+
+    /// Connects, unless there is no `source_url`. It refuses a node of a Redis Cluster, and a replica that does
+    /// not follow its primary.
     pub async fn connect(&self) -> Result<Option<MultiplexedConnection>> {
         let Some(client) = &self.client else { return Ok(None) };
         let options = AsyncConnectionConfig::new()
@@ -71,14 +93,7 @@ impl<'a> RedisSource<'a> {
             .set_response_timeout(Some(TIMEOUT));
         let result = client.get_multiplexed_async_connection_with_config(&options).await;
         let mut connection = result.map_err(|error| self.to_error(error))?;
-        let result = redis::cmd("INFO").arg("cluster").query_async(&mut connection).await;
-        let info: String = result.map_err(|error| self.to_error(error))?;
-        if read_info_field(&info, "cluster_enabled") == Some("1") {
-            return Err(SnapshotError::Refused(format!(
-                "database.redis.{}.source_url is a node of a Redis Cluster, which is not supported",
-                self.name
-            )));
-        }
+        self.check_server(&mut connection).await?;
         // Keeps the reads from changing what production evicts. Releases before 7.2 refuse it.
         let _ = redis::cmd("CLIENT").arg(&["NO-TOUCH", "ON"]).exec_async(&mut connection).await;
         Ok(Some(connection))
@@ -95,7 +110,7 @@ impl<'a> RedisSource<'a> {
         let expiry_source = ExpirySource::Relative(now.0 / 1_000_000, Instant::now());
         let writer = SnapshotWriter::create(path).map_err(|error| self.to_error(error))?;
         let mut copier = KeyCopier { masker, writer, notes: BTreeMap::new() };
-        if let Some((connection, client)) = self.connect().await?.zip(self.client.as_ref()) {
+        if let Some((mut connection, client)) = self.connect().await?.zip(self.client.as_ref()) {
             let mut rate_limiter = RateLimiter::new(self.config.max_read_rate);
             let default_index = [client.get_connection_info().redis_settings().db() as u8];
             let indexes = &self.config.database_indexes[..];
@@ -105,6 +120,7 @@ impl<'a> RedisSource<'a> {
                 let result = copier.copy_database(reader, progress).await;
                 result.map_err(|error| self.to_error(error))?;
             }
+            self.check_server(&mut connection).await?;
         }
         for (note, key_count) in &copier.notes {
             tracing::warn!("database.redis.{}: {note} (key count: {key_count})", self.name);
