@@ -13,6 +13,12 @@ use crate::{Headers, SessionId, Slot};
 pub const UNENDED_STREAM_HEADER: &str = "unended-stream";
 /// Marks a sandbox's call whose client was still waiting well after production's had timed out.
 pub const UNEXPIRED_TIMEOUT_HEADER: &str = "unexpired-timeout";
+/// Marks a two-way stream in which a sandboxed service stayed silent where production's had sent a message.
+pub const STALLED_STREAM_HEADER: &str = "stalled-stream";
+/// The pseudo-header of [`Response::set_turns`]: a list of `REQUEST_COUNT/RESPONSE_COUNT`.
+pub const TURNS_HEADER: &str = ":turns";
+/// The pseudo-header of [`Response::set_separate_status`].
+const SEPARATE_STATUS_HEADER: &str = ":separate-status";
 /// `START-END` in milliseconds. A tee copies no pseudo-header, and none is sent to a service.
 const BODY_INTERVAL_HEADER: &str = ":body-interval";
 /// `MILLISECONDS@PERMILLE`, of a [`BodyPause`].
@@ -103,7 +109,48 @@ impl BodyPause {
     }
 }
 
+/// How much each side of a two-way stream had sent when the client continued or ended its request. A capture
+/// counts messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Turn {
+    /// From the client.
+    pub request_count: usize,
+    /// From the server.
+    pub response_count: usize,
+}
+
 impl Response {
+    /// Stores the `turns` of a two-way stream, if there are any.
+    pub fn set_turns(&mut self, turns: &[Turn]) {
+        let texts = turns.iter().map(|it| format!("{}/{}", it.request_count, it.response_count));
+        if !turns.is_empty() {
+            self.headers.push(TURNS_HEADER, Vec::from_iter(texts).join(",").as_bytes());
+        }
+    }
+
+    /// Returns what [`Self::set_turns`] has stored.
+    pub fn get_turns(&self) -> Vec<Turn> {
+        let text = self.headers.get(TURNS_HEADER).and_then(|it| str::from_utf8(it).ok());
+        let parse_turn = |text: &str| {
+            let (requests, responses) = text.split_once('/')?;
+            Some(Turn {
+                request_count: requests.parse().ok()?,
+                response_count: responses.parse().ok()?,
+            })
+        };
+        text.unwrap_or_default().split(',').filter_map(parse_turn).collect()
+    }
+
+    /// Stores that a gRPC response without messages had its status in a block of its own, after the headers.
+    pub fn set_separate_status(&mut self) {
+        self.headers.push(SEPARATE_STATUS_HEADER, b"");
+    }
+
+    /// Returns whether [`Self::set_separate_status`] was called.
+    pub fn has_separate_status(&self) -> bool {
+        self.headers.get(SEPARATE_STATUS_HEADER).is_some()
+    }
+
     /// Stores the longest `pause` of a slow body.
     pub fn set_body_pause(&mut self, pause: BodyPause) {
         let text = format!("{}@{}", pause.duration.as_millis(), pause.position);

@@ -16,7 +16,8 @@ mod time;
 pub use baggage::{BAGGAGE_HEADER, CallContext, SANDBOX_VARIABLE};
 pub use exchange::{
     BodyPause, Exchange, Failure, Outcome, PREVIOUS_SESSION_HEADER, PartialResponse, Request,
-    Response, Scheme, UNENDED_STREAM_HEADER, UNEXPIRED_TIMEOUT_HEADER,
+    Response, STALLED_STREAM_HEADER, Scheme, TURNS_HEADER, Turn, UNENDED_STREAM_HEADER,
+    UNEXPIRED_TIMEOUT_HEADER,
 };
 pub use headers::Headers;
 pub use id::{

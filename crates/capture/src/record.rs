@@ -42,6 +42,8 @@ pub struct RawCapture {
     pub body_interval: Option<Range<Duration>>,
     /// The longest pause of such a body.
     pub body_pause: Option<crate::BodyPause>,
+    /// Each point at which the request continued after a part of the response body, in bytes.
+    pub turns: Vec<crate::Turn>,
     /// The unmasked request and outcome.
     pub exchange: Exchange,
     /// Whether a body exceeded `max_body_bytes`. Then `exchange` has only what names its route.

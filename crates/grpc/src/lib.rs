@@ -9,7 +9,7 @@ mod schema;
 
 pub use call::{
     Call, DETAILS_FIELD, DecodedMessage, Decompress, MESSAGE_FIELD, get_status_name,
-    is_protocol_field,
+    has_error_after_headers, is_protocol_field, list_message_ends, parse_timeout,
 };
 pub use message::{Document, is_unknown_key};
 pub use schema::{DescriptorError, Schema, merge_descriptor_sets};

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use shadowtee_capture::{
     Capture, CaptureKind, DropReason, Exchange, Fingerprint, FormatError, Headers, Outcome,
     PartialResponse, PayloadEncoder, RawCapture, RawOrigin, Record, RecordHeader, Request,
-    Response, SessionHash, SessionId, Slot, Timestamp,
+    Response, SessionHash, SessionId, Slot, Timestamp, Turn,
 };
-use shadowtee_grpc::Call;
+use shadowtee_grpc::{Call, has_error_after_headers};
 
 use crate::budget::{CaptureLimits, run_with_limits};
 use crate::cache::Caches;
@@ -206,6 +206,9 @@ impl Masker {
             {
                 response.set_body_interval(interval);
                 capture.body_pause.into_iter().for_each(|pause| response.set_body_pause(pause));
+            }
+            if let Some(response) = exchange.outcome.received_response_mut() {
+                add_rpc_framing(&self.policy, capture, is_inbound, response);
             }
             if let Some((session, response)) =
                 previous_session.zip(exchange.outcome.received_response_mut())
@@ -507,6 +510,22 @@ impl<'a> Walker<'a> {
         let masked = self.mask_body(cursor, &content, &content_type).map_err(add_context)?;
         let message = Message { body: Some(&masked), original_bodies: [body, &content], ..message };
         Ok((self.mask_headers(message, headers)?, masked.bytes))
+    }
+}
+
+/// Stores in the `masked` response what a replay needs of the wire form of `capture`, if that is a gRPC call.
+fn add_rpc_framing(policy: &Policy, capture: &RawCapture, is_inbound: bool, masked: &mut Response) {
+    let RawCapture { exchange, turns, .. } = capture;
+    if !is_inbound && exchange.outcome.response().is_some_and(has_error_after_headers) {
+        masked.set_separate_status();
+    }
+    if !turns.is_empty()
+        && let Some(call) = policy.detect_call(&exchange.request)
+    {
+        // That a provider's message followed the end of the request does not show that it had to.
+        let is_used = |turn: &&Turn| is_inbound || turn.request_count < exchange.request.body.len();
+        let turns = Vec::from_iter(turns.iter().filter(is_used).copied());
+        masked.set_turns(&call.convert_turns(exchange, &turns));
     }
 }
 

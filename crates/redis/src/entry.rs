@@ -1,6 +1,7 @@
 //! The content of one key, and the commands that create it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use indexmap::{IndexMap, IndexSet};
@@ -23,6 +24,9 @@ pub struct Entry {
     pub value: Value,
     /// Milliseconds since the Unix epoch.
     pub expires_at_ms: Option<u64>,
+    /// The same for each of a hash's fields that expires. A snapshot has none.
+    #[serde(skip)]
+    pub field_expiries: BTreeMap<Bytes, u64>,
 }
 
 /// A value of one of the built-in types.
@@ -42,13 +46,26 @@ pub enum Value {
     Stream(Stream),
 }
 
-/// A stream, without the pending entries of its consumer groups.
+/// A stream with its consumer groups.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stream {
     /// The ID and the fields of each entry, oldest first.
     pub entries: Vec<(String, Vec<(Bytes, Bytes)>)>,
     /// The last delivered ID of each consumer group.
     pub groups: BTreeMap<Bytes, String>,
+    /// A snapshot has none.
+    #[serde(skip)]
+    pub pending_entries: Vec<PendingEntry>,
+}
+
+/// A stream entry that a consumer has received and not acknowledged.
+#[derive(Clone, Debug, PartialEq)]
+pub struct PendingEntry {
+    pub(crate) group: Bytes,
+    pub(crate) consumer: Bytes,
+    pub(crate) id: String,
+    pub(crate) delivered_at_ms: u64,
+    pub(crate) delivery_count: u64,
 }
 
 impl Value {
@@ -84,9 +101,34 @@ impl Value {
 }
 
 impl Entry {
+    /// Creates an entry whose fields do not expire by themselves.
+    pub fn new(value: Value, expires_at_ms: Option<u64>) -> Self {
+        Self { value, expires_at_ms, field_expiries: BTreeMap::new() }
+    }
+
     /// Whether a server still has the key at `now_ms`.
     pub fn is_live(&self, now_ms: u64) -> bool {
+        let expired_count = self.field_expiries.values().filter(|&&time| time < now_ms).count();
         self.expires_at_ms.is_none_or(|expires_at_ms| expires_at_ms >= now_ms)
+            && (expired_count == 0 || expired_count < self.value.count_elements())
+    }
+
+    /// Whether the hash's `field` has expired by itself at `now_ms`.
+    pub fn has_field_expired(&self, field: &Bytes, now_ms: u64) -> bool {
+        self.field_expiries.get(field).is_some_and(|&time| time < now_ms)
+    }
+
+    /// Returns what a server still has of it at `now_ms`.
+    pub fn select_live_part(mut self: Arc<Self>, now_ms: u64) -> Option<Arc<Self>> {
+        self.is_live(now_ms).then_some(())?;
+        if self.field_expiries.values().any(|&time| time < now_ms)
+            && let Self { value: Value::Hash(fields), field_expiries, .. } =
+                Arc::make_mut(&mut self)
+        {
+            fields.retain(|field, _| field_expiries.get(field).is_none_or(|&time| time >= now_ms));
+            field_expiries.retain(|_, time| *time >= now_ms);
+        }
+        Some(self)
     }
 
     /// Adds the commands that create the entry as the key `name`, which must not exist.
@@ -108,6 +150,9 @@ impl Entry {
             }
             Value::Stream(stream) => stream.add_commands(name, pipeline),
         }
+        for (field, time) in &self.field_expiries {
+            pipeline.cmd("HPEXPIREAT").arg((name, time, "FIELDS", 1, &field[..]));
+        }
         if let Some(expires_at_ms) = self.expires_at_ms {
             pipeline.cmd("PEXPIREAT").arg(name).arg(expires_at_ms);
         }
@@ -125,6 +170,11 @@ impl Stream {
         }
         for (group, last_id) in &self.groups {
             pipeline.cmd("XGROUP").arg("CREATE").arg(name).arg(&group[..]).arg(last_id);
+        }
+        for entry in &self.pending_entries {
+            pipeline.cmd("XCLAIM").arg((name, &entry.group[..], &entry.consumer[..], 0, &entry.id));
+            pipeline.arg(("TIME", entry.delivered_at_ms, "RETRYCOUNT", entry.delivery_count));
+            pipeline.arg(("FORCE", "JUSTID"));
         }
     }
 }

@@ -143,7 +143,7 @@ mod tests {
 
     fn build_record(name: &'static str, content: &'static str, expires_at_ms: u64) -> (Key, Entry) {
         let (value, expires_at_ms) = (Value::String(content.into()), Some(expires_at_ms));
-        (Key { database_index: 2, name: name.into() }, Entry { value, expires_at_ms })
+        (Key { database_index: 2, name: name.into() }, Entry::new(value, expires_at_ms))
     }
 
     #[test]

@@ -8,6 +8,7 @@
 mod blocked_clients;
 mod command_table;
 mod conditional_writes;
+mod details;
 mod entry;
 mod file;
 mod monitor;
@@ -20,7 +21,7 @@ use shadowtee_overlay::OverlayError;
 use shadowtee_sandbox::SandboxError;
 
 pub use crate::blocked_clients::{BlockedClients, ClockTimes};
-pub use crate::entry::{Entry, Key, Stream, Value};
+pub use crate::entry::{Entry, Key, PendingEntry, Stream, Value};
 pub use crate::file::{SnapshotFile, SnapshotWriter};
 pub use crate::reader::{ExpirySource, KeyReader, MAX_ENTRY_BYTES, RateLimiter, Unreadable};
 pub use crate::server::{ShadowRedis, find_program, read_info_field};

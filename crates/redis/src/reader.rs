@@ -172,7 +172,7 @@ impl KeyReader<'_> {
             results.push(entry.map(|entry| {
                 // A server deletes a collection with its last element.
                 let entry = entry.filter(|entry| time != -2 && entry.value.count_elements() > 0);
-                entry.map(|entry| Entry { value: entry.value, expires_at_ms })
+                entry.map(|entry| Entry::new(entry.value, expires_at_ms))
             }));
         }
         Ok(results)

@@ -1,6 +1,6 @@
 //! One server in a sandbox, and the worker's connections to it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
@@ -18,6 +18,8 @@ use shadowtee_sandbox::{
 use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 
+use crate::WriteOutcome;
+use crate::details::read_details;
 use crate::stream::{ADMIN_USER, MARKER_DATABASE_INDEX, add_own_write_marker};
 use crate::stream_ids::StreamIds;
 use crate::{CommandStream, Entry, ExpirySource, Key, KeyReader, RedisError, Result, Unreadable};
@@ -95,6 +97,8 @@ pub struct ShadowRedis {
     _process: Process,
     connection: MultiplexedConnection,
     stream_ids: RefCell<StreamIds>,
+    /// Whether a field of any hash has ever had an expiry. An older server has no command to ask.
+    has_field_expiry: Cell<bool>,
     /// Gives the socket a path that fits `sockaddr_un`, however long the directory's is.
     directory_handle: File,
     directory: OwnedDirectory,
@@ -200,6 +204,7 @@ impl ShadowRedis {
             _process: process,
             connection,
             stream_ids: RefCell::default(),
+            has_field_expiry: Cell::default(),
             directory_handle,
             directory,
         })
@@ -239,6 +244,7 @@ impl ShadowRedis {
                 pipeline.cmd("DEL").arg(&key.name[..]);
                 let Some(entry) = entry.as_ref().map(E::as_ref) else { continue };
                 entry.add_commands(&key.name, &mut pipeline);
+                self.has_field_expiry.update(|has| has || !entry.field_expiries.is_empty());
                 let mut stream_ids = self.stream_ids.borrow_mut();
                 if let Some(id) = stream_ids.find_higher_id(&key, entry) {
                     pipeline.cmd("XSETID").arg(&key.name[..]).arg(id);
@@ -267,8 +273,10 @@ impl ShadowRedis {
             let names = Vec::from_iter(batch.iter().map(|key| key.name.clone()));
             entries.extend(reader.read_entries(&names).await?);
         }
-        for (key, entry) in keys.iter().zip(&entries) {
+        for (key, entry) in keys.iter().zip(&mut entries) {
             if let Ok(Some(entry)) = entry {
+                let mut connection = self.connection.clone();
+                read_details(&mut connection, (key, entry), self.has_field_expiry.get()).await?;
                 self.stream_ids.borrow_mut().add_entry(key, entry);
             }
         }
@@ -281,6 +289,9 @@ impl ShadowRedis {
         for batch in commands.chunks(BATCH_LENGTH) {
             let mut pipeline = redis::pipe();
             for command in batch {
+                let sets_expiry = command.outcome != Some(WriteOutcome::NoOp)
+                    && command.find_field_expiry().is_some();
+                self.has_field_expiry.update(|has| has || sets_expiry);
                 pipeline.ignore_errors().cmd("COMMAND").arg("GETKEYS").arg(&command.name);
                 command.arguments.iter().for_each(|argument| _ = pipeline.arg(&argument[..]));
             }

@@ -56,6 +56,11 @@ impl Command {
         Key { database_index: self.database_index, name: name.clone() }
     }
 
+    /// Whether the server may have removed a key or its fields by itself.
+    pub fn may_be_expiry(&self) -> bool {
+        matches!(self.name.as_str(), "hdel" | "unlink") && self.outcome.is_none()
+    }
+
     /// Returns the time at which the command makes its first argument expire, in milliseconds.
     pub fn get_expiry_time(&self) -> Option<u64> {
         let time = match (self.name.as_str(), &self.arguments[..]) {
@@ -109,7 +114,7 @@ pub(crate) fn parse_number<T: std::str::FromStr>(text: &[u8]) -> Option<T> {
 #[derive(Debug, Default)]
 pub struct CommandBatch {
     /// In the server's order, and then the conditional writes that found nothing.
-    /// An expiry is an `unlink` of its key.
+    /// An expiry is an `unlink` of its key, or an `hdel` of its field.
     pub commands: Vec<Command>,
     /// Each argument of the clients' commands that can be a key, those of reads included.
     pub accessed_keys: HashSet<Key>,
@@ -218,7 +223,7 @@ impl CommandStream {
     /// because they would then look like deletions of keys that are still live.
     pub async fn discard_expiries(&mut self) -> Result<()> {
         let mut commands = self.read_commands().await?.commands;
-        commands.retain(|command| command.name != "unlink" || command.outcome.is_some());
+        commands.retain(|command| !command.may_be_expiry());
         self.retained_commands = commands;
         Ok(())
     }

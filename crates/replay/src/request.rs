@@ -27,7 +27,11 @@ impl RunContext {
     ) -> Option<(Request, WireRequest)> {
         let call_context = CallContext { parent: capture.header.id, slot: capture.header.slot };
         let call = self.masker.policy().detect_call(&request);
-        WireRequest::new(&request, call, call_context).ok().map(|encoded| (request, encoded))
+        let mut encoded = WireRequest::new(&request, call, call_context).ok()?;
+        encoded
+            .turns
+            .extend(capture.exchange.outcome.response().iter().flat_map(|it| it.get_turns()));
+        Some((request, encoded))
     }
 
     /// Gives the request each side's `identifiers` and new signatures. Returns `None` if it cannot be sent.

@@ -1,9 +1,11 @@
 //! Converts what a sandboxed service sends and receives over gRPC, gRPC-Web and Connect. Inside the
 //! worker, a call has the decoded form that masking gave production's.
 
-use shadowtee_capture::{Capture, Headers, Outcome, Request, Response};
+use shadowtee_capture::{Capture, Headers, Outcome, Request, Response, UNEXPIRED_TIMEOUT_HEADER};
 use shadowtee_codec::CodecError;
-use shadowtee_grpc::Call;
+use shadowtee_diff::UNRETRYABLE_ERROR;
+use shadowtee_grpc::{Call, get_status_name, has_error_after_headers, parse_timeout};
+use shadowtee_interceptor::server::TIMEOUT_MARGIN;
 use shadowtee_interceptor::{PendingCall, RefusalReason, Responder};
 use shadowtee_masking::Policy;
 
@@ -65,9 +67,30 @@ impl CallResponder {
 /// Decodes the service's `response`, which may be to any kind of HTTP request.
 pub(crate) fn decode_response(call: Option<&Call>, response: &mut Response) {
     match call.map_or(Ok(None), |call| call.decode_response(response, false)) {
-        Ok(Some(decoded)) => *response = decoded.into_response(),
+        Ok(Some(mut decoded)) => {
+            // That is the status which every retry policy has.
+            if has_error_after_headers(response) && get_status_name(response) == Some("unavailable")
+            {
+                decoded.headers.push(UNRETRYABLE_ERROR, b"true");
+            }
+            *response = decoded.into_response();
+        }
         Ok(None) => decode_body(&mut response.headers, &mut response.body),
         Err(error) => mark_undecodable(error, &mut response.headers),
+    }
+}
+
+/// Marks `call` if the provider ended `recording` because of its deadline, and `call` has none or a much later one.
+pub(crate) fn mark_unexpired_deadline(call: &mut Request, recording: &Capture) {
+    let Capture { exchange, latency, .. } = recording;
+    let Some(response) = exchange.outcome.response() else { return };
+    let duration = response.get_body_interval().map_or(*latency, |interval| interval.end);
+    // A provider gives up somewhat before the deadline. Long before it, the status is that of another timeout.
+    if get_status_name(response) == Some("deadline_exceeded")
+        && let Some(recorded) = parse_timeout(&exchange.request).filter(|&it| duration >= it / 2)
+        && parse_timeout(call).is_none_or(|timeout| timeout > recorded + TIMEOUT_MARGIN)
+    {
+        call.headers.push(UNEXPIRED_TIMEOUT_HEADER, b"true");
     }
 }
 

@@ -2,7 +2,9 @@
 
 use std::borrow::Cow;
 
-use shadowtee_capture::{Headers, PREVIOUS_SESSION_HEADER, UNEXPIRED_TIMEOUT_HEADER};
+use shadowtee_capture::{
+    Headers, PREVIOUS_SESSION_HEADER, STALLED_STREAM_HEADER, TURNS_HEADER, UNEXPIRED_TIMEOUT_HEADER,
+};
 use shadowtee_verdict::Channel;
 
 use super::credential::hash_credential;
@@ -28,6 +30,8 @@ pub const UNACCEPTED_ENCODING: &str = "unaccepted-content-encoding";
 pub const CALL_ENCODING: &str = "decoded-content-encoding";
 /// The header by which the caller marks a side's call whose signature no secret of that side verifies.
 pub const INVALID_SIGNATURE: &str = "invalid-signature";
+/// The header by which the caller marks a side's gRPC status `unavailable` that followed its headers.
+pub const UNRETRYABLE_ERROR: &str = "unretryable-error";
 
 /// Whether no side can have production's value in `field`.
 pub(crate) fn is_side_only_field(field: &str) -> bool {
@@ -37,11 +41,17 @@ pub(crate) fn is_side_only_field(field: &str) -> bool {
         || is_unaccepted_encoding(field)
 }
 
-/// Whether `field` is a header with which a side's call is marked, and which the candidate may lack.
+/// Whether `field` is a header with which a side's call or gRPC response is marked, and which the candidate may lack.
 pub(crate) fn is_call_marker(field: &str) -> bool {
-    [UNEXPIRED_TIMEOUT_HEADER, CALL_ENCODING, INVALID_SIGNATURE]
-        .iter()
-        .any(|it| field.ends_with(it))
+    [
+        UNEXPIRED_TIMEOUT_HEADER,
+        STALLED_STREAM_HEADER,
+        UNRETRYABLE_ERROR,
+        CALL_ENCODING,
+        INVALID_SIGNATURE,
+    ]
+    .iter()
+    .any(|it| field.ends_with(it))
 }
 
 pub(crate) fn is_unaccepted_encoding(field: &str) -> bool {
@@ -67,6 +77,7 @@ fn is_incidental(name: &str) -> bool {
     matches!(
         name,
         PREVIOUS_SESSION_HEADER
+            | TURNS_HEADER
             | "accept-encoding"
             | "age"
             | "alt-svc"

@@ -54,7 +54,9 @@ impl Call {
             }
             (Some(RpcProtocol::Grpc), Some(status)) => {
                 // A client retries only a call that has had no initial metadata.
-                let is_trailers_only = body.is_empty() && headers.iter().count() == 1;
+                let is_trailers_only = body.is_empty()
+                    && !response.has_separate_status()
+                    && headers.iter().filter(|field| !field.0.starts_with(':')).count() == 1;
                 if is_trailers_only {
                     let fields = std::mem::take(&mut trailers);
                     fields.iter().for_each(|(name, value)| headers.push(name, value));

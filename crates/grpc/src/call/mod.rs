@@ -1,19 +1,23 @@
 //! Whole requests and responses: their frames, metadata and status.
 
+mod deadline;
 mod decode;
 mod encode;
 mod frames;
 mod metadata;
 mod status;
+mod turns;
 
 use std::sync::Arc;
 
 use shadowtee_capture::{Headers, Request};
 use shadowtee_codec::{Format, RpcFormat, RpcProtocol};
 
+pub use self::deadline::parse_timeout;
 pub use self::decode::DecodedMessage;
 pub use self::metadata::is_protocol_field;
-pub use self::status::{DETAILS_FIELD, MESSAGE_FIELD, get_status_name};
+pub use self::status::{DETAILS_FIELD, MESSAGE_FIELD, get_status_name, has_error_after_headers};
+pub use self::turns::list_message_ends;
 use crate::Result;
 use crate::schema::{Method, Payload, Schema, UNKNOWN_TYPE};
 

@@ -103,6 +103,11 @@ pub fn get_status_name(response: &Response) -> Option<&'static str> {
     response.trailers.get(STATUS_FIELD).map(|value| CODES[parse_code(value)].0)
 }
 
+/// Whether `response`, on the wire, has no message and an error in trailers of its own. No client retries that.
+pub fn has_error_after_headers(response: &Response) -> bool {
+    response.body.is_empty() && get_status_name(response).is_some_and(|name| name != "ok")
+}
+
 pub(super) fn is_status_field(name: &str) -> bool {
     matches!(name, STATUS_FIELD | MESSAGE_FIELD | DETAILS_FIELD)
 }

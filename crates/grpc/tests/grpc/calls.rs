@@ -117,6 +117,17 @@ fn a_response_with_only_trailers_is_answered_as_one() {
 }
 
 #[test]
+fn an_error_after_the_headers_is_answered_as_one() {
+    let response =
+        build_response(&[("content-type", "application/grpc")], b"", &[("grpc-status", "14")]);
+    assert!(shadowtee_grpc::has_error_after_headers(&response));
+    let mut decoded = decode_response(UNARY_PATH, &response).unwrap();
+    decoded.set_separate_status();
+    let encoded = detect_call_of(UNARY_PATH, &response).encode_response(&decoded).unwrap();
+    assert_eq!(encoded.trailers, response.trailers);
+}
+
+#[test]
 fn only_the_errors_of_connect_become_the_status_of_a_unary_call() {
     let call = detect_call(&build_request(UNARY_PATH, "application/proto", ""));
     let build_error = |body: &str| Response {

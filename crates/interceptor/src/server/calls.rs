@@ -5,16 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::channel::mpsc;
 use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt};
 use http::header::{HOST, UPGRADE};
 use hyper::body::Incoming;
 use shadowtee_capture::{
-    BAGGAGE_HEADER, CallContext, Failure, Headers, Outcome, PartialResponse, Request, Scheme,
-    UNENDED_STREAM_HEADER,
+    BAGGAGE_HEADER, CallContext, Failure, Headers, Outcome, PartialResponse, Request,
+    STALLED_STREAM_HEADER, Scheme, UNENDED_STREAM_HEADER,
 };
 use shadowtee_codec::{RpcFormat, RpcProtocol};
 use shadowtee_config::{Endpoint, Origin};
+use shadowtee_grpc::list_message_ends;
 
 use super::connection::Connection;
 use super::pacing::spread_body;
@@ -108,11 +110,17 @@ async fn handle_call(
         match server.worker.forward_call(open_request, context, permit, true).await {
             Reply::Refused(RefusalReason::UnsupportedProtocol) => {}
             reply if reply.has_messages() => {
-                let completion = complete_stream(server.worker.clone(), reader, request, context);
+                let (parts, (sender, lengths)) = (plan_parts(&reply), mpsc::unbounded());
+                let worker = server.worker.clone();
+                let completion = async move {
+                    release_parts(parts, sender, &mut reader, &mut request).await;
+                    complete_stream(worker, reader, request, context).await;
+                };
                 let completion = tokio::spawn(completion).map(drop).boxed();
                 let mut answer =
                     convert_reply(reply, connection, endpoint, context, is_head, is_grpc)?;
                 if let Answer::Response(response) = &mut answer {
+                    response.body_mut().frame_lengths = Some(lengths.boxed());
                     response.body_mut().pause = Some(completion);
                 }
                 return Ok(answer);
@@ -155,6 +163,41 @@ async fn handle_call(
     }
     let reply = server.worker.forward_call(request, context, body_permit, false).await;
     convert_reply(reply, connection, endpoint, context, is_head, is_grpc)
+}
+
+/// Splits the recorded messages of a two-way stream at production's turns. Returns the length of each part but the
+/// last, and how many messages the client must have sent before the next one.
+fn plan_parts(reply: &Reply) -> Vec<(usize, usize)> {
+    let Reply::Recorded { outcome, .. } = reply else { return Vec::new() };
+    let Some(response) = outcome.received_response() else { return Vec::new() };
+    let (ends, mut start) = (Vec::from_iter(list_message_ends(&response.body)), 0);
+    let parts = response.get_turns().into_iter().filter_map(|turn| {
+        let end = *ends.get(turn.response_count.checked_sub(1)?)?;
+        (start < end && turn.response_count < ends.len()).then_some(())?;
+        // Production's client may have sent ahead, which the answer to an earlier message did not need.
+        let message_count = turn.request_count.min(turn.response_count) + 1;
+        Some((end - std::mem::replace(&mut start, end), message_count))
+    });
+    parts.collect()
+}
+
+/// Sends the lengths of `parts` as they become due. Dropping `lengths` releases the rest of the body.
+async fn release_parts(
+    parts: Vec<(usize, usize)>,
+    lengths: mpsc::UnboundedSender<usize>,
+    reader: &mut BodyReader,
+    request: &mut Request,
+) {
+    for (length, message_count) in parts {
+        _ = lengths.unbounded_send(length);
+        let has_messages = |body: &[u8]| list_message_ends(body).nth(message_count - 1).is_some();
+        if !reader.read_until(Some(STREAM_IDLE_TIMEOUT), has_messages).await {
+            if !reader.is_aborted() {
+                request.headers.push(STALLED_STREAM_HEADER, b"true");
+            }
+            return;
+        }
+    }
 }
 
 /// Reads the rest of a two-way stream whose recorded messages are being sent, and then makes the whole

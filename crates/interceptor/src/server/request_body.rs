@@ -28,7 +28,19 @@ impl BodyReader {
     /// Reads until the body ends, and returns true, or until the client aborts it or nothing has
     /// arrived for `idle_timeout`.
     pub async fn read_until_idle(&mut self, idle_timeout: Option<Duration>) -> bool {
+        self.read_until(idle_timeout, |_| false).await
+    }
+
+    /// Like [`Self::read_until_idle`], but also returns true once `is_sufficient` accepts what has arrived.
+    pub async fn read_until(
+        &mut self,
+        idle_timeout: Option<Duration>,
+        is_sufficient: impl Fn(&[u8]) -> bool,
+    ) -> bool {
         while !self.is_aborted {
+            if self.received.as_ref().is_some_and(|(bytes, _)| is_sufficient(bytes)) {
+                return true;
+            }
             let frame = match idle_timeout {
                 Some(timeout) => tokio::time::timeout(timeout, self.body.frame()).await,
                 None => Ok(self.body.frame().await),

@@ -101,6 +101,7 @@ pub fn generate_capture(random: &mut StdRng) -> RawCapture {
     RawCapture {
         body_interval: None,
         body_pause: None,
+        turns: Vec::new(),
         is_oversized: false,
         id: CaptureId(random.random()),
         origin: RawOrigin::Inbound {

@@ -121,6 +121,7 @@ fn the_operation_is_part_of_the_route_if_the_policy_says_so() {
             exchange: build_exchange("POST /", &[("content-type", JSON)], body.as_bytes()),
             body_interval: None,
             body_pause: None,
+            turns: Vec::new(),
             is_oversized: false,
         };
         let policy = format!("graphql_operation_routes = {is_enabled}\n{}", build_policy(""));

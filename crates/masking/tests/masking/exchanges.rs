@@ -19,6 +19,7 @@ fn build_capture(origin: RawOrigin, exchange: Exchange) -> RawCapture {
     RawCapture {
         body_interval: None,
         body_pause: None,
+        turns: Vec::new(),
         is_oversized: false,
         id: CaptureId([1; 16]),
         origin,

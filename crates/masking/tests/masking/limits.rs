@@ -39,6 +39,7 @@ fn mask_with_limits(policy: &str, exchange: Exchange, limits: CaptureLimits) -> 
         exchange,
         body_interval: None,
         body_pause: None,
+        turns: Vec::new(),
         is_oversized: false,
     };
     let result =

@@ -3,6 +3,7 @@
 //! An HTTP/1.1 request is one write and usually one read on the calling task. `journal/replay-speed.md` has
 //! the comparison with hyper's client.
 
+mod conversation;
 mod http2;
 mod request;
 #[cfg(test)]
@@ -11,10 +12,11 @@ mod tests;
 use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
-use shadowtee_capture::{Failure, Outcome, Response};
+use shadowtee_capture::{Failure, Outcome, Response, Turn};
 use shadowtee_proxy::{ClientConnection, IdleConnection, IdlePool};
 use tokio::net::TcpStream;
 
+pub(crate) use self::conversation::Conversation;
 use self::http2::{Http2Connection, Http2Request};
 use self::request::Message;
 pub(crate) use self::request::WireRequest;
@@ -61,11 +63,19 @@ impl ConnectionPool {
         }
     }
 
-    /// Sends `request` once and reads the whole response.
-    pub async fn send_request(&self, connection: Connection, request: &WireRequest) -> Outcome {
+    /// Sends `request` once and reads the whole response. Without a `conversation`, its turns are ignored.
+    pub async fn send_request(
+        &self,
+        connection: Connection,
+        request: &WireRequest,
+        conversation: Option<&Conversation>,
+    ) -> Outcome {
         let response = match &request.message {
             Message::Http1 { bytes, is_head } => self.send_http1(connection, bytes, *is_head).await,
-            Message::Http2(request) => Box::pin(self.send_http2(connection, request)).await,
+            Message::Http2(message) => {
+                let turns = conversation.map(|it| (it, &request.turns[..]));
+                Box::pin(self.send_http2(connection, message, turns)).await
+            }
         };
         response.map_or(Outcome::Failure(Failure::Reset), Outcome::Response)
     }
@@ -94,13 +104,18 @@ impl ConnectionPool {
         Some(response)
     }
 
-    async fn send_http2(&self, connection: Connection, request: &Http2Request) -> Option<Response> {
+    async fn send_http2(
+        &self,
+        connection: Connection,
+        request: &Http2Request,
+        turns: Option<(&Conversation, &[Turn])>,
+    ) -> Option<Response> {
         let mut connection = match connection {
             Connection::New(stream) => Http2Connection::start(stream).await.ok()?,
             Connection::Http2(connection) => connection,
             Connection::Http1(_) => return None,
         };
-        let response = connection.send_request(request).await.ok()?;
+        let response = connection.send_request(request, turns).await.ok()?;
         self.idle_http2.borrow_mut().push((connection, Instant::now()));
         Some(response)
     }

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use shadowtee_capture::{BAGGAGE_HEADER, CallContext, Headers, Request};
+use shadowtee_capture::{BAGGAGE_HEADER, CallContext, Headers, Request, Turn};
 use shadowtee_grpc::Call;
 
 use super::http2::{Http2Request, build_request};
@@ -21,6 +21,8 @@ pub(crate) struct WireRequest {
     pub call: Option<Call>,
     /// Its `Accept-Encoding` headers.
     pub accepted_codings: Headers,
+    /// Production's, if it is a two-way stream.
+    pub turns: Vec<Turn>,
 }
 
 #[derive(Clone, Debug)]
@@ -52,7 +54,12 @@ impl WireRequest {
             let baggage = visit_fields(headers, context, |name, value| fields.push(name, value))?;
             fields.push(BAGGAGE_HEADER, &baggage);
             let request = build_request(method, authority, target, &fields, body.clone())?;
-            return Ok(Self { message: Message::Http2(request.into()), call, accepted_codings });
+            return Ok(Self {
+                message: Message::Http2(request.into()),
+                call,
+                accepted_codings,
+                turns: Vec::new(),
+            });
         }
         let lengths = [authority.len(), target.len(), headers.as_bytes().len(), body.len()];
         let mut bytes = Vec::with_capacity(lengths.iter().sum::<usize>() + EXTRA_CAPACITY);
@@ -74,6 +81,7 @@ impl WireRequest {
             message: Message::Http1 { bytes, is_head: method == "HEAD" },
             call,
             accepted_codings,
+            turns: Vec::new(),
         })
     }
 }

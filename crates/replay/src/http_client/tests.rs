@@ -14,7 +14,7 @@ fn serialize_request(request: &Request, context: CallContext) -> Vec<u8> {
 
 fn build_wire_request() -> WireRequest {
     let message = Message::Http1 { bytes: b"POST / HTTP/1.1\r\n\r\n".into(), is_head: false };
-    WireRequest { message, call: None, accepted_codings: Default::default() }
+    WireRequest { message, call: None, accepted_codings: Default::default(), turns: Vec::new() }
 }
 
 #[test]
@@ -60,7 +60,7 @@ async fn complete_exchange(pool: &ConnectionPool) -> std::net::TcpStream {
     let mut server = listener.accept().unwrap().0;
     server.write_all(b"HTTP/1.1 204 No Content\r\n\r\n").unwrap();
     assert!(
-        pool.send_request(Connection::New(stream), &build_wire_request())
+        pool.send_request(Connection::New(stream), &build_wire_request(), None)
             .await
             .response()
             .is_some()

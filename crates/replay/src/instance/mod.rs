@@ -1,6 +1,7 @@
 //! One side of a replay: a sandbox with its stores and its service.
 
 mod branches;
+mod clock_lag;
 mod email;
 mod images;
 mod launcher;
@@ -12,10 +13,10 @@ mod stores;
 
 use std::cell::{Cell, RefCell};
 use std::fmt::Display;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::{Duration, Instant};
 
-use futures::future::{TryFutureExt, try_join_all};
+use futures::future::{TryFutureExt, join_all, try_join_all};
 use shadowtee_capture::{Failure, Outcome, Timestamp};
 use shadowtee_cluster::Generation;
 use shadowtee_diff::{Effect, Observation, StoreWrite};
@@ -33,7 +34,7 @@ pub(crate) use self::stores::{SideImages, Stores};
 use crate::ReplayError;
 use crate::content_coding::mark_unaccepted_coding;
 use crate::context::{RunContext, to_system_time};
-use crate::http_client::{Connection, ConnectionPool, WireRequest};
+use crate::http_client::{Connection, ConnectionPool, Conversation, WireRequest};
 use crate::rpc::decode_response;
 
 /// A sandbox that is busy for longer has a thread that never sleeps.
@@ -49,6 +50,8 @@ pub(crate) struct Instance {
     context: Rc<RunContext>,
     /// Replaced with the service, so that no connection to a killed process is reused.
     connections: RefCell<Rc<ConnectionPool>>,
+    /// The two-way streams in progress.
+    conversations: RefCell<Vec<Weak<Conversation>>>,
     service: Service,
     service_log: RefCell<ServiceLog>,
     logged_crash_count: Cell<u64>,
@@ -62,6 +65,10 @@ pub(crate) struct Instance {
     pub stores: Stores,
     /// The latest time that the clock has shown since the last execution started, until it was last set.
     latest_time: Cell<Timestamp>,
+    /// How far the wall clock is behind the latest time that the service may expect from its monotonic clock.
+    clock_lag: Cell<Duration>,
+    /// Whether a timer has fired while the sandbox was idle, and it has been busy since.
+    is_woken_by_timer: Cell<bool>,
     /// Whether the stores have a baseline.
     has_baseline: Cell<bool>,
     /// Whether the last wait for the stores ended with an uncommitted write, such as a held lock.
@@ -126,6 +133,9 @@ impl Instance {
         Ok(Self {
             side,
             connections: RefCell::default(),
+            conversations: RefCell::default(),
+            clock_lag: Cell::default(),
+            is_woken_by_timer: Cell::default(),
             service,
             service_log: RefCell::new(ServiceLog::new(log_path)),
             logged_crash_count: Cell::new(0),
@@ -180,7 +190,9 @@ impl Instance {
 
     /// Makes the sandbox's clock show `time`, and then run until `ceiling`.
     pub fn set_clock(&self, time: Timestamp, ceiling: Option<Timestamp>) {
-        self.latest_time.update(|latest| latest.max(self.read_clock()));
+        let now = self.read_clock();
+        self.latest_time.update(|latest| latest.max(now));
+        self.clock_lag.update(|lag| (now + lag).duration_since(time));
         self.sandbox.sandbox.set_clock(to_system_time(time), ceiling.map(to_system_time));
     }
 
@@ -201,7 +213,19 @@ impl Instance {
     pub async fn wait_until_idle(&self) -> bool {
         let deadline = Instant::now() + IDLE_TIMEOUT;
         let get_remaining_time = || deadline.saturating_duration_since(Instant::now());
+        let mut is_quiescent = false;
         while self.sandbox.sandbox.wait_until_idle(get_remaining_time()).await {
+            self.is_woken_by_timer.set(false);
+            // An idle service may be waiting for the worker's next message.
+            let conversations = self.list_conversations();
+            if !conversations.is_empty() && !std::mem::take(&mut is_quiescent) {
+                let checks = conversations.iter().map(|it| it.check_quiescence());
+                is_quiescent = !join_all(checks).await.contains(&false);
+                if get_remaining_time().is_zero() {
+                    break;
+                }
+                continue;
+            }
             if self.stores.has_sleeping_statement().await {
                 if get_remaining_time().is_zero() {
                     break;
@@ -221,10 +245,33 @@ impl Instance {
         false
     }
 
+    fn list_conversations(&self) -> Vec<Rc<Conversation>> {
+        let mut conversations = self.conversations.borrow_mut();
+        conversations.retain(|conversation| conversation.strong_count() > 0);
+        conversations.iter().filter_map(Weak::upgrade).collect()
+    }
+
+    fn start_conversation(&self) -> Rc<Conversation> {
+        let (sandbox, started_at) = (self.sandbox().clone(), Instant::now());
+        let conversation = Rc::new(match self.context.run.spec.replay.virtual_clock {
+            true => Conversation::new(move || sandbox.read_timers().now),
+            false => Conversation::new(move || started_at.elapsed()),
+        });
+        self.conversations.borrow_mut().push(Rc::downgrade(&conversation));
+        conversation
+    }
+
+    /// Returns the virtual time until a timer of the sandbox is due, or a turn of a two-way stream times out.
+    pub fn get_next_deadline(&self) -> Option<Duration> {
+        let timeouts = self.list_conversations().into_iter().filter_map(|it| it.find_timeout());
+        timeouts.chain(self.sandbox().get_next_deadline()).min()
+    }
+
     /// Kills the service, which then starts again on the same overlay.
     pub fn restart(&self) {
         // A service may wait for the wall clock as it starts.
         self.set_clock(self.read_clock(), None);
+        self.clock_lag.take();
         self.alive_at.set(Instant::now());
         self.service.restart();
         self.restart_count.update(|count| count + 1);
@@ -299,10 +346,11 @@ impl Instance {
             connection = Box::pin(self.connect(request_timeout)).await?;
             started_at = if connection.is_some() { Instant::now() } else { started_at };
         }
+        let conversation = (!request.turns.is_empty()).then(|| self.start_conversation());
         let mut outcome = match connection {
             Some(connection) => tokio::select! {
                 biased;
-                outcome = connections.send_request(connection, request) => outcome,
+                outcome = connections.send_request(connection, request, conversation.as_deref()) => outcome,
                 () = timeout => Outcome::Failure(Failure::Timeout),
             },
             None => Outcome::Failure(Failure::ConnectFailed),

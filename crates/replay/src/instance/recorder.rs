@@ -31,7 +31,7 @@ use crate::context::RunContext;
 use crate::credentials::mark_invalid_signature;
 use crate::recordings::{RecordingSearch, UncorrelatedRecordings};
 use crate::routes::{hash_value, list_targets};
-use crate::rpc::CallResponder;
+use crate::rpc::{CallResponder, mark_unexpired_deadline};
 use crate::run_log::CLOCK_MARGIN;
 use crate::values::Words;
 
@@ -550,7 +550,7 @@ impl EffectRecorder {
         mark_invalid_signature(&mut call.request, &self.context.get_service(self.side).config);
         // An open call uses up no recording and is no effect, because the whole call follows.
         let (context, is_open) = (call.context, call.is_open);
-        let Some((request, responder)) =
+        let Some((mut request, responder)) =
             CallResponder::decode_call(self.context.masker.policy(), call)
         else {
             return;
@@ -643,6 +643,7 @@ impl EffectRecorder {
                     &request,
                 );
                 self.send_answer(recording, outcome, responder);
+                mark_unexpired_deadline(&mut request, recording);
             }
             None => responder.refuse(RefusalReason::NoRecording),
         }

@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use shadowtee_capture::{
     BAGGAGE_HEADER, BodyPause, CallContext, Exchange, Headers, MonotonicTime, Outcome,
-    PartialResponse, RawCapture, RawOrigin, Request, Response, SessionHash,
+    PartialResponse, RawCapture, RawOrigin, Request, Response, SessionHash, Turn,
 };
 
 use crate::frame::{FrameKind, Origin, PAUSE_FIELD, PREFIX_BYTES, Prefix, Summary, is_hop_by_hop};
 use crate::memory::{CHUNK_BYTES, Segment};
 
 const INITIAL_HEADER_BYTES: usize = 512;
+/// The order of a two-way stream's later messages is not recorded.
+const MAX_TURN_COUNT: usize = 64;
 
 /// Reads the bytes of a list of chunks.
 struct ChainReader<'a> {
@@ -57,6 +59,7 @@ struct Builder {
     response_body: Vec<u8>,
     /// The longest pause in `response_body`, and its offset.
     pause: Option<(Duration, usize)>,
+    turns: Vec<Turn>,
 }
 
 pub(super) fn decode_capture(
@@ -76,7 +79,10 @@ pub(super) fn decode_capture(
         let Prefix { kind, name_length, value_length } =
             Prefix::decode(chain.read(scratch, PREFIX_BYTES)?)?;
         match kind {
-            FrameKind::RequestBody => chain.append_to(&mut builder.request_body, value_length)?,
+            FrameKind::RequestBody => {
+                builder.record_turn();
+                chain.append_to(&mut builder.request_body, value_length)?;
+            }
             FrameKind::ResponseBody => chain.append_to(&mut builder.response_body, value_length)?,
             FrameKind::Summary => {
                 let summary = postcard::from_bytes(chain.read(scratch, value_length)?).ok()?;
@@ -92,6 +98,16 @@ pub(super) fn decode_capture(
 }
 
 impl Builder {
+    /// Call it before a part of the request body is added.
+    fn record_turn(&mut self) {
+        let (request_count, response_count) = (self.request_body.len(), self.response_body.len());
+        if response_count > self.turns.last().map_or(0, |turn| turn.response_count)
+            && self.turns.len() < MAX_TURN_COUNT
+        {
+            self.turns.push(Turn { request_count, response_count });
+        }
+    }
+
     fn add_field(&mut self, kind: FrameKind, name: &str, value: &[u8]) -> Option<()> {
         let is_named = |expected: &str| name.eq_ignore_ascii_case(expected);
         match kind {
@@ -156,6 +172,7 @@ impl Builder {
             responded_at: MonotonicTime(summary.responded_at),
             body_interval: None,
             body_pause,
+            turns: self.turns,
             exchange: Exchange { request, outcome },
             is_oversized: summary.is_oversized,
         }

@@ -209,6 +209,10 @@ impl ExchangeCopy {
     #[inline]
     pub fn end_request(&mut self) {
         self.update(|writer| {
+            // The agent then sees which part of the response preceded the end.
+            if writer.is_rpc && writer.summary.status.is_ok() && !writer.has_response_ended {
+                writer.write(FrameKind::RequestBody, b"", b"")?;
+            }
             writer.has_request_ended = true;
             writer.publish_if_complete()
         });

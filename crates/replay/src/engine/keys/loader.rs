@@ -37,13 +37,15 @@ impl LoadedKeys {
         let mut writes = Vec::new();
         for key in keys {
             let (version, current_state) = (view.find_version(side, &key), get_state(&key)?);
-            if !view.is_last_version(side, &key, version.as_ref()) {
+            if !view.is_last_version(side, &key, version.as_ref())
+                || view.write_deadlines.contains_key(&key)
+            {
                 self.outdated_keys.insert(key.clone());
             }
             let state = match version {
                 Some(version) => {
                     self.bases.entry(key.clone()).or_insert_with(|| current_state.clone());
-                    version.state.clone()
+                    view.get_state(&key, &version)
                 }
                 None => self.bases.remove(&key).unwrap_or_else(|| current_state.clone()),
             };
@@ -84,8 +86,11 @@ impl KeyLoader {
     pub fn take_activity(&self, instance: &Instance) -> Result<KeyActivity, ReplayError> {
         let mut activity = KeyActivity::default();
         for (index, store) in instance.stores.list_redis_stores().into_iter().enumerate() {
-            let keys = store.take_accessed_keys().into_iter();
-            activity.accessed_keys.extend(keys.map(|key| (index, key)));
+            for (key, is_prompt) in store.take_accessed_keys() {
+                activity.prompt_keys.extend(is_prompt.then(|| (index, key.clone())));
+                activity.accessed_keys.push((index, key));
+            }
+            activity.single_timer_delay = store.single_timer_delay.get();
             let changes = store.take_changes().map_err(|error| instance.to_store_error(error))?;
             activity.changes.extend(changes.into_iter().map(|change| (index, change)));
         }

@@ -3,6 +3,7 @@
 //! Production's Redis has no change log. So a request gets the snapshot, the writes of its own session,
 //! and those of the partition's other requests that production had answered before it began.
 
+mod late_writes;
 mod loader;
 #[cfg(test)]
 mod tests;
@@ -19,7 +20,7 @@ use shadowtee_verdict::Side;
 use tokio::sync::watch;
 
 pub(super) use self::loader::KeyLoader;
-use crate::instance::store::redis::{KeyChange, KeyState};
+use crate::instance::store::redis::{KeyChange, KeyState, LateWrite};
 
 /// A key keeps this many versions for repeated requests, and those that a request after the horizon can see.
 const MIN_VERSION_COUNT: usize = 32;
@@ -43,6 +44,9 @@ type SideVersions = [HashMap<StoreKey, Rc<Version>>; 2];
 pub(super) struct Version {
     order: VersionOrder,
     state: KeyState,
+    late_writes: Vec<LateWrite>,
+    /// Whether a timer that the request had set caused the first of them, so that its delay is no poller's phase.
+    has_exact_delay: bool,
     /// Of two versions with equal numbers, the later one was derived from the earlier one.
     lineage: u64,
     has_successor: Cell<bool>,
@@ -53,7 +57,11 @@ pub(super) struct Version {
 pub(super) struct KeyActivity {
     /// It may also have other arguments of the commands.
     accessed_keys: Vec<StoreKey>,
+    /// Those of them that it used before any timer after the response.
+    prompt_keys: Vec<StoreKey>,
     changes: Vec<(usize, KeyChange)>,
+    /// The time from the response to the first timer that was pending then, and that does not recur.
+    single_timer_delay: Option<Duration>,
 }
 
 /// The last version of each key that a session has written.
@@ -100,6 +108,8 @@ pub(super) struct KeyView {
     session: SessionKeys,
     /// No other session's version of these is visible.
     private_keys: HashSet<StoreKey>,
+    /// These keys lack the late writes from that time on. Any other has all writes of its version.
+    write_deadlines: HashMap<StoreKey, Timestamp>,
     /// The shared versions that its executions have seen, which the log may have removed since.
     pinned_versions: Rc<RefCell<SideVersions>>,
 }
@@ -113,7 +123,8 @@ impl KeyActivity {
     /// Returns only the changes of the keys that `is_selected` accepts.
     pub fn select_changes(&self, is_selected: impl Fn(&Key) -> bool) -> Self {
         let changes = self.changes.iter().filter(|(_, change)| is_selected(&change.key));
-        Self { changes: changes.cloned().collect(), ..Self::default() }
+        let single_timer_delay = self.single_timer_delay;
+        Self { changes: changes.cloned().collect(), single_timer_delay, ..Self::default() }
     }
 
     pub fn has_changes(&self) -> bool {
@@ -132,7 +143,8 @@ impl KeyActivity {
 
 impl Version {
     fn estimate_size(&self) -> usize {
-        let contents = self.state.iter().flat_map(|entry| entry.value.list_contents());
+        let states = self.late_writes.iter().map(|it| &it.earlier_state).chain([&self.state]);
+        let contents = states.flatten().flat_map(|entry| entry.value.list_contents());
         let sizes = contents.map(|(field, content)| field.map_or(0, <[u8]>::len) + content.len());
         sizes.fold(ELEMENT_BYTES, |total, size| total + size + ELEMENT_BYTES)
     }
@@ -197,6 +209,7 @@ impl KeyLog {
             sequence_end: OnceCell::new(),
             session: session.clone(),
             private_keys: HashSet::default(),
+            write_deadlines: HashMap::default(),
             pinned_versions: Rc::default(),
         }
     }
@@ -253,7 +266,7 @@ impl KeyView {
     /// Returns `None` for a key that `side` has never written.
     fn find_state(&self, side: Side, key: &StoreKey) -> Option<KeyState> {
         let base = self.log.sides.borrow()[side as usize].keys.get(key)?.base.clone();
-        Some(self.find_version(side, key).map_or(base, |version| version.state.clone()))
+        Some(self.find_version(side, key).map_or(base, |version| self.get_state(key, &version)))
     }
 
     /// Lists the keys whose version may not be their last one, and those that have got a version from
@@ -263,6 +276,7 @@ impl KeyView {
         let added = log.keys_by_sequence.range(sequence_start.min(self.get_sequence_end())..);
         let later = log.keys_by_order.range((self.time, 0)..).map(|(_, key)| key);
         let own = self.session.0[side as usize].keys().chain(&self.private_keys);
+        let own = own.chain(self.write_deadlines.keys());
         added.map(|(_, key)| key).chain(later).chain(own).cloned().collect()
     }
 
@@ -329,13 +343,17 @@ impl KeyView {
     pub fn add_changes(&self, activities: &[KeyActivity; 2], time: Timestamp) -> SessionKeys {
         let mut session = self.session.clone();
         for (&side, activity) in Side::ALL.iter().zip(activities) {
-            for (store_index, KeyChange { key, old_state, new_state }) in &activity.changes {
+            for (store_index, KeyChange { key, old_state, new_state, late_writes }) in
+                &activity.changes
+            {
                 let key = (*store_index, key.clone());
                 let predecessor = self.find_version(side, &key);
                 let sequence = self.log.next_sequence.replace(self.log.next_sequence.get() + 1);
                 let version = Rc::new(Version {
                     order: (time, sequence),
                     state: new_state.clone(),
+                    late_writes: late_writes.clone(),
+                    has_exact_delay: activity.has_exact_delay(late_writes),
                     lineage: predecessor
                         .filter(|predecessor| !predecessor.has_successor.replace(true))
                         .map_or(sequence, |predecessor| predecessor.lineage),

@@ -13,7 +13,7 @@ fn create_key(index: u8) -> StoreKey {
 }
 
 fn create_state(value: Value) -> KeyState {
-    Some(Arc::new(Entry { value, expires_at_ms: None }))
+    Some(Arc::new(Entry::new(value, None)))
 }
 
 fn create_text(text: &str) -> KeyState {
@@ -27,8 +27,9 @@ fn create_list(letters: &str) -> KeyState {
 /// Returns an execution in which only the candidate changes the key `index`.
 fn create_change(index: u8, old_state: KeyState, new_state: KeyState) -> [KeyActivity; 2] {
     let key = create_key(index);
-    let changes = vec![(0, KeyChange { key: key.1.clone(), old_state, new_state })];
-    [KeyActivity { accessed_keys: vec![key], changes }, KeyActivity::default()]
+    let change = KeyChange { key: key.1.clone(), old_state, new_state, late_writes: Vec::new() };
+    let (accessed_keys, changes) = (vec![key], vec![(0, change)]);
+    [KeyActivity { accessed_keys, changes, ..KeyActivity::default() }, KeyActivity::default()]
 }
 
 fn write_key(view: &KeyView, end: u64, state: KeyState) -> SessionKeys {

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use shadowtee_capture::SlotRange;
+use shadowtee_capture::{SlotRange, Timestamp};
 use shadowtee_diff::{Effect, EffectSelection, Reexecution};
 use shadowtee_verdict::{InconclusiveReason, Side, VerdictKind};
 
@@ -44,6 +44,25 @@ impl RequestReplay<'_> {
             let other_distance = comparator.measure_distance(&repetition.round);
             if other_distance <= distance {
                 (self.keys, execution, distance) = (updated, repetition, other_distance);
+            }
+        }
+        let timely = self.keys.hide_delayed_writes(&execution.keys);
+        if !self.keys.list_differences(&timely, &execution.keys).is_empty() {
+            let repetition = self.execute_on_keys(view, &timely).await?;
+            let other_distance = comparator.measure_distance(&repetition.round);
+            if other_distance <= distance {
+                (self.keys, execution, distance) = (timely, repetition, other_distance);
+            }
+        }
+        // Production's late work may have been as far as the control's, or slower.
+        for deadline in [self.subject.get_start(), Timestamp::default()] {
+            let earlier = self.keys.hide_late_writes(&execution.keys, deadline);
+            if distance > 0 && !self.keys.list_differences(&earlier, &execution.keys).is_empty() {
+                let repetition = self.execute_on_keys(view, &earlier).await?;
+                let other_distance = comparator.measure_distance(&repetition.round);
+                if other_distance < distance {
+                    (self.keys, execution, distance) = (earlier, repetition, other_distance);
+                }
             }
         }
         if distance == 0 {

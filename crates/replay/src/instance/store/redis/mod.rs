@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use shadowtee_capture::Timestamp;
 use shadowtee_config::RedisConfig;
 use shadowtee_database::{ConnectionCount, MigrationEffect, Snapshot, run_blocking};
@@ -28,7 +28,7 @@ use tokio::sync::Mutex;
 use self::contents::Contents;
 pub(crate) use self::contents::KeyState;
 use self::parts::{Parts, describe_command, escape_name, split_command};
-pub use self::state_effects::KeyChange;
+pub use self::state_effects::{KeyChange, LateWrite};
 use self::state_effects::{WriteTracker, get_own_operation};
 use super::{Commits, Store, StoreError, StoreImage, StoreMigration};
 
@@ -111,6 +111,10 @@ impl RedisImage {
             stream: Mutex::new(stream),
             tracker: RefCell::default(),
             accessed_keys: RefCell::default(),
+            unreadable_keys: RefCell::default(),
+            start_time_ms: Cell::default(),
+            response_time_ms: Cell::default(),
+            single_timer_delay: Cell::default(),
             quota_bytes: used_bytes.midpoint(self.config.max_memory.as_u64()),
             is_over_quota: Cell::new(false),
             is_paused: Cell::new(false),
@@ -168,8 +172,17 @@ pub struct RedisStore {
     image: RefCell<RedisImage>,
     stream: Mutex<CommandStream>,
     tracker: RefCell<WriteTracker>,
-    /// What clients may have read or written since the execution started.
-    accessed_keys: RefCell<HashSet<Key>>,
+    /// What clients may have read or written since the execution started, and whether before any timer after
+    /// the response.
+    accessed_keys: RefCell<HashMap<Key, bool>>,
+    /// The keys that the execution has made too large to read. The contents have their last readable states.
+    unreadable_keys: RefCell<BTreeSet<Key>>,
+    /// When the last execution started.
+    start_time_ms: Cell<u64>,
+    /// The time of its first `read_commits`, which follows the response.
+    response_time_ms: Cell<Option<u64>>,
+    /// The time from then to the first timer that was pending, and that does not recur.
+    pub(crate) single_timer_delay: Cell<Option<Duration>>,
     /// Halfway from the snapshot's size to `max_memory`.
     quota_bytes: u64,
     is_over_quota: Cell<bool>,
@@ -187,7 +200,9 @@ impl RedisStore {
     /// Changes the baseline, which must be the current state. It is not reported as a write, and nor is
     /// the expiry of a key before it. No client may be active.
     pub async fn set_states(&self, states: Vec<(Key, KeyState)>) -> Result<(), StoreError> {
-        self.image.borrow_mut().contents.changes.extend(states.iter().cloned());
+        for (key, state) in &states {
+            self.image.borrow_mut().contents.set_state(key, state.clone());
+        }
         self.add_name(self.server.write_entries(states.into_iter().map(Ok)).await)?;
         // With another clock and other keys, an earlier expiry would look like a client's deletion.
         self.add_name(self.stream.lock().await.discard_expiries().await)
@@ -200,12 +215,16 @@ impl RedisStore {
 
     /// Makes the clients' writes wait, or lets them continue. `read_commits` waits too.
     pub async fn pause_writes(&self, is_paused: bool) -> Result<(), StoreError> {
+        if !is_paused {
+            self.add_name(self.server.wait_for_clock(&self.sandbox).await)?;
+        }
         self.is_paused.set(is_paused);
         self.add_name(self.server.pause_writes(is_paused).await)
     }
 
-    /// Returns the arguments of the execution's commands that can be keys.
-    pub fn take_accessed_keys(&self) -> HashSet<Key> {
+    /// Returns the arguments of the execution's commands that can be keys, and whether each was used before any
+    /// timer after the response.
+    pub fn take_accessed_keys(&self) -> HashMap<Key, bool> {
         self.accessed_keys.take()
     }
 
@@ -235,7 +254,12 @@ impl RedisStore {
         action(&mut self.tracker.borrow_mut(), &mut self.image.borrow_mut())
     }
 
-    async fn list_state_effects(&self, commands: &[Command]) -> Result<Vec<Effect>, RedisError> {
+    /// `delay` is the time since the response.
+    async fn list_state_effects(
+        &self,
+        commands: &[Command],
+        delay: Duration,
+    ) -> Result<Vec<Effect>, RedisError> {
         let key_names = self.server.list_key_names(commands).await?;
         let (now_ms, mut effects, mut keys) = (self.read_clock_ms(), Vec::new(), BTreeSet::new());
         self.use_tracker(|tracker, image| {
@@ -268,17 +292,22 @@ impl RedisStore {
         })?;
         let keys = Vec::from_iter(keys);
         for (key, entry) in keys.iter().zip(self.server.read_entries(&keys).await?) {
-            let entry =
-                entry.map_err(|reason| RedisError::Server(format!("a written key {reason}")))?;
             self.use_tracker(|tracker, image| {
-                for command in tracker.take_no_ops(key, entry.is_some()) {
+                for command in tracker.take_no_ops(key, !matches!(entry, Ok(None))) {
                     let parts = describe_command(&command, &command.arguments[1..]);
                     effects.push(image.build_effect(&command.name, key, parts, true));
                 }
-                let parts = tracker.add_entry(&mut image.contents, key, entry, now_ms);
+                let parts = if let Ok(entry) = entry {
+                    tracker.record_delay(&image.contents, (key, entry.as_ref()), delay)?;
+                    tracker.add_entry(&mut image.contents, key, entry, now_ms)
+                } else {
+                    self.unreadable_keys.borrow_mut().insert(key.clone());
+                    tracker.describe_commands(key)
+                };
                 let is_no_op = tracker.has_only_no_ops(key);
                 effects.push(image.build_effect(WRITE_OPERATION, key, parts, is_no_op));
-            });
+                Ok::<_, RedisError>(())
+            })?;
         }
         Ok(effects)
     }
@@ -293,30 +322,45 @@ impl Store for RedisStore {
     async fn read_commits(&self) -> Result<Commits, StoreError> {
         let mut stream = self.stream.lock().await;
         let batch = self.add_name(stream.read_commands().await)?;
-        self.accessed_keys.borrow_mut().extend(batch.accessed_keys);
-        let effects = self.list_state_effects(&batch.commands).await;
+        let now_ms = self.read_clock_ms();
+        let response_time_ms = self.response_time_ms.get().unwrap_or(now_ms);
+        if self.response_time_ms.replace(Some(response_time_ms)).is_none() {
+            let timers = self.sandbox.read_timers();
+            self.single_timer_delay
+                .set(timers.single_due_at.map(|it| it.saturating_sub(timers.now)));
+        }
+        let delay = Duration::from_millis(now_ms.saturating_sub(response_time_ms));
+        for key in batch.accessed_keys {
+            self.accessed_keys.borrow_mut().entry(key).or_insert(delay.is_zero());
+        }
+        let effects = self.list_state_effects(&batch.commands, delay).await;
         Ok(Commits { effects: self.add_name(effects)?, schema_changes: Vec::new() })
     }
 
     async fn set_baseline(&self) -> Result<Commits, StoreError> {
         let commits = self.read_commits().await?;
         self.tracker.take();
+        self.unreadable_keys.take();
         Ok(commits)
     }
 
     async fn start_execution(&self, latest_time: Timestamp) -> Result<(), StoreError> {
         self.accessed_keys.take();
         self.add_name(self.server.wait_for_clock(&self.sandbox).await)?;
-        let range = self.read_clock_ms()..=latest_time.0 / 1_000_000;
+        self.response_time_ms.take();
+        let (now_ms, latest_ms) = (self.read_clock_ms(), latest_time.0 / 1_000_000);
+        let range = now_ms..=latest_ms;
+        // `HLEN` counts an expired field until the server has removed it.
+        let field_range = self.start_time_ms.replace(now_ms).min(now_ms)..=latest_ms.max(now_ms);
         if !range.is_empty() {
             self.add_name(self.stream.lock().await.discard_expiries().await)?;
         }
         let entries = self.use_tracker(|tracker, image| {
             tracker.start_execution();
-            match range.is_empty() {
-                true => Vec::new(),
-                false => Vec::from_iter(image.contents.list_expiring_entries(range)),
-            }
+            let (contents, unreadable_keys) = (&image.contents, self.unreadable_keys.take());
+            let unreadable = (unreadable_keys.into_iter())
+                .map(|key| contents.get_state(&key).map(|state| (key, state)));
+            Vec::from_iter(contents.list_expiring_entries(range, field_range).chain(unreadable))
         });
         self.add_name(self.server.write_entries(entries.into_iter()).await)
     }

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -46,6 +47,9 @@ const HIDDEN_NO_OP_COMMANDS: [&str; 11] = [
     "zremrangebyrank",
     "zremrangebyscore",
 ];
+
+/// Only this many of a key's late writes in one execution have a time. Further ones count as part of the last.
+const MAX_LATE_WRITE_COUNT: usize = 8;
 
 /// Returns the name of `command` if it is compared as it is, and not by the state of its keys.
 pub(super) fn get_own_operation(command: &Command) -> Option<&str> {
@@ -117,6 +121,17 @@ pub struct KeyChange {
     pub old_state: KeyState,
     /// Its current state.
     pub new_state: KeyState,
+    /// The writes that followed a timer after the response, in order.
+    pub late_writes: Vec<LateWrite>,
+}
+
+/// A change of a key that other requests could not see at the response.
+#[derive(Clone)]
+pub struct LateWrite {
+    /// The time since the response.
+    pub delay: Duration,
+    /// The key's state until then.
+    pub earlier_state: KeyState,
 }
 
 #[derive(Default)]
@@ -124,6 +139,7 @@ pub(super) struct WriteTracker {
     /// The baseline's slot in [`Contents::changes`] of each written key.
     baseline: BTreeMap<Key, Option<KeyState>>,
     histories: HashMap<Key, KeyHistory>,
+    late_writes: HashMap<Key, Vec<LateWrite>>,
 }
 
 impl WriteTracker {
@@ -137,13 +153,18 @@ impl WriteTracker {
     ) -> Result<bool, RedisError> {
         let is_deletion = matches!(command.name.as_str(), "del" | "unlink");
         let is_first = !self.histories.contains_key(key);
-        if is_deletion || is_first {
+        if is_deletion || is_first || command.may_be_expiry() {
             let state = contents.get_state(key)?;
-            let has_expired = state.as_ref().is_some_and(|entry| !entry.is_live(now_ms));
-            if is_deletion && has_expired && command.outcome.is_none() {
+            let has_expired = state.as_ref().is_some_and(|entry| match &*command.name {
+                "hdel" => {
+                    command.arguments[1..].iter().all(|it| entry.has_field_expired(it, now_ms))
+                }
+                _ => is_deletion && !entry.is_live(now_ms),
+            });
+            if has_expired && command.outcome.is_none() {
                 return Ok(false);
             }
-            let old_state = state.filter(|entry| entry.is_live(now_ms));
+            let old_state = state.and_then(|entry| entry.select_live_part(now_ms));
             self.histories
                 .entry(key.clone())
                 .or_insert(KeyHistory { old_state, ..KeyHistory::default() });
@@ -235,6 +256,29 @@ impl WriteTracker {
         parts
     }
 
+    /// Records that `key` is about to be replaced with `entry`, `delay` after the response.
+    pub fn record_delay(
+        &mut self,
+        contents: &Contents,
+        (key, entry): (&Key, Option<&Entry>),
+        delay: Duration,
+    ) -> Result<(), RedisError> {
+        if delay.is_zero() {
+            return Ok(());
+        }
+        let earlier_state = contents.get_state(key)?;
+        let writes = self.late_writes.entry(key.clone()).or_default();
+        if earlier_state.as_deref() != entry && writes.len() < MAX_LATE_WRITE_COUNT {
+            writes.push(LateWrite { delay, earlier_state });
+        }
+        Ok(())
+    }
+
+    /// Describes the execution's commands for `key`, whose state cannot be read.
+    pub fn describe_commands(&self, key: &Key) -> Parts {
+        self.histories[key].written_parts.clone().into_iter().flatten().collect()
+    }
+
     /// Returns each command once that found nothing, and that the change of `key` does not show.
     pub fn take_no_ops(&mut self, key: &Key, does_exist: bool) -> Vec<Command> {
         let history = self.histories.get_mut(key).expect("add_command has inserted it");
@@ -252,7 +296,7 @@ impl WriteTracker {
 
     /// Changes `key` in `contents`, and remembers its state in the baseline.
     fn set_state(&mut self, contents: &mut Contents, key: Key, state: KeyState) {
-        let old_slot = contents.changes.insert(key.clone(), state);
+        let old_slot = contents.set_state(&key, state);
         self.baseline.entry(key).or_insert(old_slot);
     }
 
@@ -271,15 +315,18 @@ impl WriteTracker {
 
     /// Returns the changes since the baseline, and makes `contents` the baseline.
     pub fn take_changes(&mut self, contents: &Contents) -> Result<Vec<KeyChange>, RedisError> {
+        let Self { baseline, mut late_writes, .. } = std::mem::take(self);
         let build_change = |(key, slot): (Key, Option<KeyState>)| {
             let old_state = slot.map_or_else(|| contents.read_stored_state(&key), Ok)?;
-            Ok(KeyChange { new_state: contents.get_state(&key)?, old_state, key })
+            let late_writes = late_writes.remove(&key).unwrap_or_default();
+            Ok(KeyChange { new_state: contents.get_state(&key)?, old_state, key, late_writes })
         };
-        std::mem::take(self).baseline.into_iter().map(build_change).collect()
+        baseline.into_iter().map(build_change).collect()
     }
 
     /// Makes later changes relative to the current state.
     pub fn start_execution(&mut self) {
         self.histories.clear();
+        self.late_writes.clear();
     }
 }
