@@ -2,6 +2,7 @@
 
 use shadowtee_verdict::{ConfirmedIncrease, CostMetric, MetricSummary, RequestCost, Side};
 
+use super::repetition::MAX_SHORT_SESSION_LENGTH;
 use super::{Outcome, RequestReplay};
 use crate::ReplayError;
 use crate::engine::costs::is_consistent_increase;
@@ -49,7 +50,12 @@ impl RequestReplay<'_> {
         let (mut last, mut values) = self.measure_on_pairs(metric, first, measure).await?;
         if values.is_none() && self.may_need_session(metric, first, &last).await? {
             let measure = async |allowed| self.measure_with_history(first, allowed).await;
-            (last, values) = Box::pin(self.measure_on_pairs(metric, first, measure)).await?;
+            let check = async {
+                let (last, values) = self.measure_on_pairs(metric, first, measure).await?;
+                Ok(values.map(|values| (last, Some(values))))
+            };
+            (last, values) =
+                self.check_history(("cost", metric), check).await?.unwrap_or((last, None));
         }
         let (context, profile) = (&self.engine.context, self.engine.costs.borrow());
         let scrub_statement =
@@ -97,7 +103,11 @@ impl RequestReplay<'_> {
         // An inexact metric also has increases by chance.
         let is_unexplained = metric.is_exact()
             || !comparator.is_control_repeated(&other.round, &first.execution.round);
-        Ok(is_unexplained && !self.engine.fetch_earlier_requests(self.subject).await?.is_empty())
+        // Every later verdict waits for the repetition, and any other request of the route can confirm an increase.
+        let max_length = if metric.is_exact() { usize::MAX } else { MAX_SHORT_SESSION_LENGTH };
+        Ok(is_unexplained
+            && (1..=max_length)
+                .contains(&self.engine.fetch_earlier_requests(self.subject).await?.len()))
     }
 
     /// Like [`Self::measure_on_spare_pair`], but each execution follows the session's earlier requests.
