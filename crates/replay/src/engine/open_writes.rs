@@ -10,7 +10,7 @@ use shadowtee_verdict::{Side, UncomparedKind};
 use super::executor::{Executor, SideResult};
 use super::pair::ExecutorPair;
 use super::timer_effects::compute_shape;
-use super::window::WindowPlan;
+use super::window::{JOB_WINDOW_COUNT, WindowPlan};
 use crate::ReplayError;
 use crate::context::RunContext;
 use crate::routes::RouteKey;
@@ -55,16 +55,29 @@ impl ExecutorPair {
         // The sides' jobs are not in phase, so one in progress gets `request_timeout` to commit.
         let (settings, side) = (&context.run.spec.replay, &mut sides[Side::Candidate as usize]);
         let mut shapes = HashSet::from_iter(side.observation.effects.iter().map(compute_shape));
-        let deadline = side.end_time + settings.request_timeout;
-        while side.end_time < deadline && candidate.has_open_write() {
-            let plan = WindowPlan::create_exact(settings.call_window);
+        let mut run_window = async |side: &mut SideResult, plan| {
             let effects = Box::pin(candidate.run_timers(side.end_time, plan)).await?;
             side.end_time = side.end_time + settings.call_window;
             side.keys.append(candidate.keys.take_activity(&candidate.instance)?);
             let new_effects = effects.into_iter().filter(|it| shapes.insert(compute_shape(it)));
             side.observation.effects.extend(new_effects);
+            Ok::<_, ReplayError>(())
+        };
+        let deadline = side.end_time + settings.request_timeout;
+        while side.end_time < deadline && candidate.has_open_write() {
+            run_window(side, WindowPlan::create_exact(settings.call_window)).await?;
             if !candidate.has_unfinished_write(side) {
                 return Ok(false);
+            }
+        }
+        // A job that ends its transactions by disconnecting does so again without a request.
+        if !candidate.has_open_write() {
+            let abandoned_count = candidate.count_abandoned_writes();
+            for _ in 0..JOB_WINDOW_COUNT {
+                run_window(side, WindowPlan::for_extension(settings.call_window)).await?;
+                if candidate.count_abandoned_writes() > abandoned_count {
+                    return Ok(false);
+                }
             }
         }
         let capture = &subject.production.capture;

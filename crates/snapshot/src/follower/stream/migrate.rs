@@ -29,9 +29,12 @@ const TYPE_KINDS: [&str; 3] = ["SCHEMA ", "TYPE ", "DOMAIN "];
 const ATTACHMENT_KINDS: [&str; 2] = ["TABLE ATTACH ", "INDEX ATTACH "];
 const CREATOR_QUERY: &str =
     "SELECT typrelid, xmin::text::oid FROM pg_type WHERE typrelid = ANY ($1)";
-/// Finds one of the tables `$1` whose row type was written by the transaction `$2` or a later one, as by a rename.
+/// Finds one of the tables `$1` whose row type was changed by the transaction `$2` or a later one, as by a rename.
+/// Only its creation writes its dependency on the table.
 const RENAME_QUERY: &str = "SELECT typrelid::regclass::text FROM pg_type \
-    WHERE typrelid = ANY ($1) AND age(xmin) BETWEEN 0 AND age($2::oid::text::xid) LIMIT 1";
+    JOIN pg_depend ON classid = 'pg_type'::regclass AND objid = pg_type.oid AND deptype = 'i' \
+    WHERE typrelid = ANY ($1) AND NOT pg_type.xmin = pg_depend.xmin \
+    AND age(pg_type.xmin) BETWEEN 0 AND age($2::oid::text::xid) LIMIT 1";
 const POSITION_QUERY: &str = "SELECT (CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() \
     ELSE pg_current_wal_insert_lsn() END)::text";
 /// The value of the column `$2` in the rows that precede it, in the table `$1` or its partitions.
@@ -121,9 +124,7 @@ impl DatabaseStream {
     /// Fails if a followed table may have had the unknown name in the transaction `transaction_id`, and has its own
     /// again. No comparison of the schema would show that.
     async fn check_renames(&self, view: &SourceView, transaction_id: u32) -> Result<()> {
-        let oids = self.state.file_nodes.keys();
-        let oids =
-            Vec::from_iter(oids.filter(|it| !self.state.history.creator_ids.contains_key(it)));
+        let oids = Vec::from_iter(self.state.file_nodes.keys());
         let row = view.client.query_opt(RENAME_QUERY, &[&oids, &transaction_id]).await;
         row.describe_sql("read production's tables")?.map_or(Ok(()), |row| {
             Err(to_divergence(format_args!("{} has had another name", row.get::<_, &str>(0))))
