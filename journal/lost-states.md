@@ -12,7 +12,10 @@ verdict's `Stage`, and a stall even gave the stage `point_in_time`. So each new 
 | Make those verdicts `inconclusive` | Rejected. A mismatch on earlier rows is still a regression, and runs without a change log rely on the same executions |
 | Fail a run that has both `point_in_time` and `session` verdicts | Rejected. In OPERATOR-12, no verdict has production's state |
 | A counter in `RouteSummary` | Rejected. The summary is positional, so each earlier version would need its own copy of the struct |
-| A stage `lost_state`, for a generation with a change log that has ended or stalled | Chosen. Its conclusive verdicts do not count for `min_conclusive_ratio`, and the report and the sign-off list them |
+| A stage `lost_state`, for a generation with a change log that has ended or stalled | Built first. It failed a correct candidate after a pause of 30 s (`failover/patches_lost_at_change_log_stall.py`), whose states were not lost |
+| That stage for an end, and `stalled` for a stall | Chosen. The report and the sign-off list both. The first does not count for `min_conclusive_ratio`, nor the second in a run without any state |
+
+A stall that begins within a run and never ends can therefore still pass the gate, with a problem in `status` and a line in the sign-off. The summary does not say whether the log has continued.
 
 A generation that was copied, as after a failed load, has no change log and gives `session`. In a run that also has a followed one, those verdicts count as lost too. The summary does not say how many of
 them are inconclusive, so the gate takes the lower bound. A request that a migrated schema sends to the snapshot is not lost: production's state exists.

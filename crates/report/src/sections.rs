@@ -232,6 +232,7 @@ fn build_stages(report: &Report) -> Block<'_> {
         Stage::PointInTime => "on production's rows",
         Stage::Session => "on the session's writes",
         Stage::LostState => "after the change log's end",
+        Stage::Stalled => "during a stall of the change log",
     };
     let stages = report.stages.keys();
     let routes =

@@ -22,8 +22,8 @@ pub(crate) fn list_untested(
     let uncovered = routes.iter().filter(|route| route.verdicts.conclusive() == 0);
     let mut untested: Vec<_> =
         uncovered.map(|route| format!("{} has no conclusive verdict.", route.route)).collect();
-    untested.extend(routes.iter().filter(|route| route.lost_state_count > 0).map(|route| {
-        let (route, count) = (&route.route, format_count(route.lost_state_count));
+    untested.extend(routes.iter().filter(|route| route.missing_state_count > 0).map(|route| {
+        let (route, count) = (&route.route, format_count(route.missing_state_count));
         format!("{route}: {count} of its requests ran on earlier rows, since the change log lacked production's state.")
     }));
     for (route, drops) in &results.masking_drops {

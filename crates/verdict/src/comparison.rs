@@ -27,8 +27,10 @@ define_reasons! {
         PointInTime = "point_in_time",
         /// The request was executed alone, after the earlier requests of its session.
         Session = "session",
-        /// The same, because the generation's change log had ended or stalled before the response.
+        /// The same, because the generation's change log had ended before the response.
         LostState = "lost_state",
+        /// The same, because it had stalled. A later replay has the state, if the log continues.
+        Stalled = "stalled",
     }
 }
 

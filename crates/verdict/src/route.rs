@@ -26,8 +26,8 @@ pub struct RouteSummary {
     pub rule_dependent_count: u64,
     /// Inconclusive verdicts by reason.
     pub inconclusive_reasons: BTreeMap<InconclusiveReason, u64>,
-    /// Verdicts by the execution that decided them. [`Stage::LostState`] counts only the conclusive ones, and
-    /// [`Stage::Session`] the others. Version 1 did not record it.
+    /// Verdicts by the execution that decided them. [`Stage::LostState`] and [`Stage::Stalled`] count only the
+    /// conclusive ones, and [`Stage::Session`] the others. Version 1 did not record it.
     pub stages: BTreeMap<Stage, u64>,
     /// The differences that appeared only under concurrency. Only the stored runs of earlier releases have any.
     pub unreproduced: UnreproducedCounts,
@@ -98,7 +98,7 @@ impl RouteSummary {
             VerdictKind::Mismatch => {}
         }
         let stage = match (comparison.stage, verdict.kind) {
-            (Stage::LostState, VerdictKind::Inconclusive(_)) => Stage::Session,
+            (Stage::LostState | Stage::Stalled, VerdictKind::Inconclusive(_)) => Stage::Session,
             (stage, _) => stage,
         };
         *self.stages.entry(stage).or_default() += 1;

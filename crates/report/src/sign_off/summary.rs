@@ -176,8 +176,8 @@ fn render_scope(report: &Report) -> Markup {
 
 fn list_gaps(report: &Report) -> Vec<Markup> {
     let mut items = Vec::new();
-    let routes = report.routes.iter().filter(|route| route.lost_state_count > 0);
-    if let count @ 1.. = routes.clone().map(|route| route.lost_state_count).sum() {
+    let routes = report.routes.iter().filter(|route| route.missing_state_count > 0);
+    if let count @ 1.. = routes.clone().map(|route| route.missing_state_count).sum() {
         items.push(html! {
             "For " (format_quantity(count, "request")) " to " (render_names(routes.map(|route| &route.route)))
             ", production's data of that time was missing. Both versions ran on earlier data."

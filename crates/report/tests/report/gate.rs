@@ -531,13 +531,15 @@ fn a_rare_path_passes_if_the_control_takes_it_too_and_not_significantly_less_oft
 
 #[test]
 fn a_match_without_productions_state_is_not_conclusive_in_a_run_with_a_change_log() {
-    use Stage::{LostState, PointInTime, Session};
+    use Stage::{LostState, PointInTime, Session, Stalled};
     for (counts, lost_count, is_passed) in [
         ([(Session, 20), (Session, 0)], 0, true),
         ([(PointInTime, 18), (LostState, 2)], 2, true),
         ([(PointInTime, 17), (LostState, 3)], 3, false),
         ([(PointInTime, 17), (Session, 3)], 3, false),
         ([(LostState, 20), (Session, 0)], 20, false),
+        ([(PointInTime, 10), (Stalled, 10)], 10, true),
+        ([(Stalled, 20), (Session, 0)], 20, false),
     ] {
         let mut results = build_results(0);
         for stage in counts.into_iter().flat_map(|(stage, count)| vec![stage; count]) {
