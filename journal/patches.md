@@ -46,7 +46,10 @@ A large object is kept under its side's OID and under production's, since the ro
 | A distant range for each partition | `ORDER BY id` would sort by partition. |
 | **Reserve offsets for each execution, from alternating blocks** | Values stay small, and a request that has imported another partition's rows draws higher ones. Routes that share no drawn value keep their offsets. |
 
-## A wrong guess
+## Wrong guesses
 
 The first version of the fix for FAULT-2 took each transaction that the change log lacks for one that had failed in production. A log that has stopped lacks committed ones too, so the rule
 does not apply there.
+
+The first version of the fix for PROMISE-3 took a patched row for unknown after any write of production that no request had been executed for. In the short accuracy test other services
+update each order, so 18 of 42 misreads of an added column became `not_reproduced`. Only an update of the same columns as one with which the candidate has written an added column counts now.

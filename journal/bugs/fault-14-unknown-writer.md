@@ -6,7 +6,8 @@
 - **Cause:** A row counted as known if it had any patch, and an added table if the session had any row there. Only the
   rows that production had written within 2 s, or that a message mentioned, got substitutes.
 - **Fix:** After a gap in its session, neither counts as known. A row is also unknown if production has written it after
-  its last difference, anywhere in the retained states. To tell that from a candidate that fails to update its column,
+  its last difference, anywhere in the retained states, with a kind of update
+  with which the candidate writes an added column. To tell that from a candidate that fails to update its column,
   an executed update leaves an empty difference in a patched row. The verdict is `not_reproduced`, as documented.
 - **What remains:** A sum over a row that was evicted, or whose writer preceded the retained states, can be a mismatch. So
   can a read of an added table after a dropped copy of another session.

@@ -9,8 +9,8 @@ mod trigger_effects;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use foldhash::quality::FixedState;
+use foldhash::{HashMap, HashSet};
 use shadowtee_capture::{RowChange, RowOperation, TableSchema, Timestamp};
 use shadowtee_diff::RowDifference;
 use shadowtee_state::{PatchOperation, State};
@@ -21,6 +21,8 @@ pub(super) use self::trigger_effects::{AppliedTransaction, subtract_trigger_effe
 
 /// The most memory of one patch. Each execution of a session loads all of its rows, so this also bounds that cost.
 pub(super) const MAX_PATCH_BYTES: usize = 128 << 20;
+/// How many kinds of update a patch remembers as those with which the candidate writes an added column.
+const MAX_UPDATE_KIND_COUNT: usize = 1024;
 
 /// A hash of a row's table and key. Without a key, it covers all values.
 pub(super) type RowId = u64;
@@ -42,6 +44,8 @@ pub(super) struct Patch {
     next_sequence: u64,
     /// That of the newest version of each row.
     byte_count: usize,
+    /// The results of [`identify_update`] for the control's updates with which the candidate has written an added column.
+    extended_updates: HashSet<u64>,
 }
 
 pub(super) fn identify_table(table: &TableSchema) -> TableId {
@@ -61,6 +65,14 @@ pub(super) fn identify_row(change: &RowChange) -> RowId {
     let values = table.columns.iter().zip(get_row_values(change));
     let key = Vec::from_iter(values.filter(|it| it.0.is_key || !has_key).map(|it| it.1));
     FixedState::default().hash_one((&table.schema, &table.name, key))
+}
+
+/// Returns a hash of the table of `change`, and of the names of the columns that it changes.
+fn identify_update(change: &RowChange) -> u64 {
+    let values = change.old_values.iter().zip(&change.new_values);
+    let columns = change.table.columns.iter().zip(values).filter(|(_, (old, new))| old != new);
+    let names = Vec::from_iter(columns.map(|(column, _)| &column.name));
+    FixedState::default().hash_one((identify_table(&change.table), names))
 }
 
 /// Lists the names of the columns whose write in `difference` is an increment.
@@ -171,6 +183,11 @@ impl Patch {
             .get(&id)
             .and_then(RowHistory::get_last_position)
             .is_some_and(|it| it.state >= state)
+    }
+
+    /// Whether the candidate has written an added column with an update of the same columns as production's `change`.
+    pub fn is_extended_update(&self, change: &RowChange) -> bool {
+        self.extended_updates.contains(&identify_update(change))
     }
 
     pub fn has_row(&self, id: RowId) -> bool {
@@ -290,6 +307,13 @@ impl Patch {
             && matches!(RowPatch::Equal.add_difference(difference), RowPatch::Equal)
         {
             return false;
+        }
+        if let RowDifference::Columns { control, indexes, .. } = difference
+            && control.operation == RowOperation::Update
+            && indexes.iter().any(|pair| pair.0.is_none())
+            && self.extended_updates.len() < MAX_UPDATE_KIND_COUNT
+        {
+            self.extended_updates.insert(identify_update(control));
         }
         self.edit_row(id, |row| row.add_difference(position, difference));
         true

@@ -108,6 +108,16 @@ fn the_increments_of_an_added_counter_add_up_even_if_each_lacked_the_others() {
 }
 
 #[test]
+fn only_an_update_of_the_same_columns_is_known_to_come_with_an_added_one() {
+    let (mut patch, control) = (Patch::default(), create_change("1 0 new", "1 0 paid"));
+    let (candidate, indexes) = (create_change("1 0 new", "1 5 paid"), vec![(None, 1)]);
+    patch.add_difference(to_position(1), &RowDifference::Columns { control, candidate, indexes });
+    assert!(patch.is_extended_update(&create_change("2 7 paid", "2 7 sold")));
+    assert!(!patch.is_extended_update(&create_change("2 7 paid", "2 6 paid")));
+    assert!(!patch.is_extended_update(&create_change("", "2 7 paid")));
+}
+
+#[test]
 fn a_rows_differences_move_to_its_new_key() {
     let mut patch = build_patch(&[(["1 0 a", "1 0 b"], ["1 0 a", "1 0 c"])]);
     let [control, candidate] =

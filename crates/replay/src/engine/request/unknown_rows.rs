@@ -103,14 +103,20 @@ impl RequestReplay<'_> {
     }
 
     /// Lists the keys of the rows of `table` that production wrote from `time` on until `view`, newest first, each with the
-    /// state after that write.
+    /// state after that write. A patched row counts only for an update with which the candidate writes an added column.
     fn list_written_keys(
         &self,
         table: &TableSchema,
         time: Timestamp,
         view: &View,
     ) -> Vec<(Vec<ColumnValue>, State)> {
-        let production = &self.engine.production;
+        let (production, shared) = (&self.engine.production, self.engine.shared_rows.borrow());
+        let [own, shared] =
+            [&self.rows.patches, &shared.patches].map(|it| &it[Side::Candidate as usize]);
+        let may_change_added_column = |row: &RowChange| {
+            let id = identify_row(row);
+            !own.has_row(id) && !shared.has_row(id) || shared.is_extended_update(row)
+        };
         production.read_history(|history| {
             let first = history.find_state(time.max(production.get_horizon()));
             let indexes = history.list_transactions_on(table, first..view.state).rev();
@@ -119,6 +125,7 @@ impl RequestReplay<'_> {
                 changes.map(move |change| (&change.row, index + 1))
             });
             let rows = rows.filter(|it| identify_table(&it.0.table) == identify_table(table));
+            let rows = rows.filter(|it| may_change_added_column(it.0));
             let list_key = |row: &RowChange| {
                 let values = row.table.columns.iter().zip(&row.new_values);
                 Vec::from_iter(values.filter(|it| it.0.is_key).map(|it| it.1.clone()))
