@@ -12,3 +12,11 @@
   `crates/database/src/store/change_log/tests.rs`, and `tests/cases/load/large_transaction_regression_matches.py`
 - **Cost:** The follower holds up to three copies of 32 MiB while it logs such a transaction. What earlier releases logged
   stays in parts.
+
+## Transactions that the log has in parts
+
+- **Fix:** `ChangeHistory::find_parts` takes a record of at least 64 KiB for a part if the next one has its timestamp. No view
+  is between such records, and the control's transaction is compared with one of them or with all. The states keep their
+  numbers, and no format changes. Two different transactions with one timestamp lose only the state between them.
+- **Test:** `no_view_is_between_the_parts_of_a_transaction`. No script has run on a log of an earlier release.
+- **What remains:** A part that masking has shrunk from 1 MiB to below 64 KiB is still a state.

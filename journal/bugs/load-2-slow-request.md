@@ -12,3 +12,11 @@
 - **Test:** `tests/cases/load/slow_request_regression_matches.py`
 - **Cost:** Below 550 transactions/s, up to twice as many states are kept. Above it, the first writes that take over 14 s are
   inconclusive.
+
+## After a move
+
+- **Fix:** A partition that starts asks for the states of `request_timeout` before its cursor, and accepts those of 15 s if a
+  running server has no others. If a write's first states are gone and its control has written nothing, a difference is
+  `not_reproduced` instead of a mismatch, because the state may have the request's own commit.
+- **Test:** `tests/cases/load/slow_request_after_move_is_inconclusive.py`
+- **Cost:** A new state server applies up to `request_timeout` of transactions with their states, instead of 15 s.

@@ -13,3 +13,16 @@
   `a_first_commit_that_shares_few_values_with_its_request_is_not_skipped` in `crates/replay/src/engine/search/tests.rs`, and
   `tests/cases/load/many_transactions_*.py`
 - **Cost:** One further execution if a concurrent commit shares a rare value with a write.
+
+## A commit without a shared value
+
+- **How it showed:** A script written for the remainder: a wrong bonus and an omitted delete in a request's first transaction
+  matched in 24 of 24 requests.
+- **Fix:** The state before a commit in flight is tried whenever the control has fetched a row version from that commit or a
+  later one. A deleted or moved row is not fetched, so that doubt is pursued while it is useful for the route and table, and at
+  growing intervals otherwise. [State verification](../state-verification.md) has the options.
+- **Test:** `a_fetched_row_of_a_commit_in_flight_needs_the_state_before_it` and the three tests after it, and
+  `tests/cases/load/commit_without_shared_value_is_skipped.py`
+- **Cost:** One execution for a write that reads a row which changed during its flight.
+- **What remains:** A rare path whose first transaction only deletes or moves rows, shares no rare value, and does so in a table
+  that other writers often change during that route's requests.

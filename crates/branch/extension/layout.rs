@@ -12,6 +12,8 @@ pub const MEMORY_FILE_NAME: &str = "branches";
 pub const MAX_ENTRY_COUNT: usize = 500_000;
 pub const MAX_NOTIFICATION_BYTES: usize = 8 << 20;
 pub const MAX_SEQUENCE_VALUE_COUNT: usize = 500_000;
+/// A supplied value of a sequence that stands for the next one of its reserved range.
+pub const RESERVED_VALUE: i64 = i64::MIN;
 pub const MAX_RELATION_COUNT: usize = 16_384;
 pub const MAX_DATABASE_COUNT: usize = 256;
 pub const MAX_BACKEND_COUNT: usize = 4096;
@@ -92,6 +94,8 @@ pub struct BranchMemory {
     /// The state that the first `early_statement_count` statements read.
     pub early_state: AtomicU64,
     pub early_statement_count: AtomicU32,
+    /// The tables with a patched row that has changed since `early_state`, which those statements cannot read.
+    pub split_table_ids: Array<AtomicU32, MAX_RELATION_COUNT>,
     /// Microseconds since 1970, or [`REAL_CLOCK`]. It is negated while each reading advances it.
     pub clock: AtomicI64,
     pub statement_count: AtomicU32,

@@ -4,7 +4,7 @@ use core::sync::atomic::Ordering::Relaxed;
 
 use crate::access_method::call_heap;
 use crate::connection::{self, Role};
-use crate::error::require_fallback;
+use crate::error::{record_fallback, require_fallback};
 use crate::execution::{Execution, get_execution};
 use crate::layout::{BranchMemory, FallbackReason, Log, MAX_WATCHED_READ_COUNT};
 use crate::log::{Entry, Kind};
@@ -57,6 +57,9 @@ impl Filter {
             narrow_unchanged_states(execution, tuple);
         }
         let get_tuple_id = || TupleId::new(relation, (*tuple).t_self);
+        if execution.is_early {
+            check_early_read(execution, get_tuple_id());
+        }
         let is_visible = match execution.log.get_entry_count() {
             0 => is_shared,
             _ => is_visible_in_log(execution.log, get_tuple_id(), is_shared, snapshot),
@@ -65,6 +68,15 @@ impl Filter {
             record_watched_read(execution, get_tuple_id());
         }
         is_visible
+    }
+}
+
+#[cold]
+fn check_early_read(execution: &Execution, tuple_id: TupleId) {
+    let table_ids = execution.branch.split_table_ids.as_slice();
+    if table_ids.iter().any(|id| id.load(Relaxed) == tuple_id.relation_id) {
+        let detail = format_args!("a patched row changed after early state {}", execution.state);
+        record_fallback(FallbackReason::InvalidSplitView, detail);
     }
 }
 

@@ -9,7 +9,7 @@ use crate::connection::with_lock;
 use crate::error::require_fallback;
 use crate::layout::{
     Array, BranchMemory, FallbackReason, MAX_RELATION_COUNT, MAX_SEQUENCE_VALUE_COUNT,
-    SequenceValue,
+    RESERVED_VALUE, SequenceValue,
 };
 use crate::pg;
 use crate::support::{Call, ProcessCell, get_arguments, read_cached_row, to_str};
@@ -38,10 +38,12 @@ pub unsafe fn draw_value(branch: &BranchMemory, call: Call) -> pg::Datum {
     };
     pg::PreventCommandIfReadOnly(c"nextval()".as_ptr());
     let draw = with_lock(branch, || {
-        let supplied_value = branch.supplied_values.find_value(sequence_id);
-        let value = if let Some(item) = supplied_value {
+        let supplied_value = branch.supplied_values.find_value(sequence_id).and_then(|item| {
             item.sequence_id.store(0, Relaxed);
-            item.value.load(Relaxed)
+            Some(item.value.load(Relaxed)).filter(|&value| value != RESERVED_VALUE)
+        });
+        let value = if let Some(value) = supplied_value {
+            value
         } else {
             let position = find_position(branch, sequence_id, increment)?;
             let is_valid = valid_values.contains(&position.load(Relaxed));

@@ -179,8 +179,17 @@ unsafe fn remove_tuple(
             with_tuple(relation, removal.tuple_id.to_item_pointer(), |tuple, _| get_xmin(tuple));
         // The early statements would see both the patched row and its earlier version.
         if xmin.flatten().is_some_and(|xmin| widen_xid(xmin, early_state) >= early_state) {
-            let detail = format_args!("a patched row changed after early state {early_state}");
-            record_fallback(FallbackReason::InvalidSplitView, detail);
+            let (ids, table_id) = (&branch.split_table_ids, removal.tuple_id.relation_id);
+            let is_recorded = execution.with_lock(|| {
+                ids.as_slice().iter().any(|id| id.load(Relaxed) == table_id)
+                    || ids.push(|id| id.store(table_id, Relaxed)).is_some()
+            });
+            if !is_recorded {
+                let detail = format_args!(
+                    "patched rows changed in too many tables after early state {early_state}"
+                );
+                record_fallback(FallbackReason::InvalidSplitView, detail);
+            }
         }
     }
     Ok(claim_tuple(execution, relation, removal, should_wait)?.expect("only a lock is omitted"))

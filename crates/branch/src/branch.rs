@@ -275,6 +275,7 @@ fn start_generation(
     memory.fallback_reason.store(0, Release);
     memory.fallback_detail.clear();
     memory.read_table_ids.clear();
+    memory.split_table_ids.clear();
     memory.watched_table_ids.clear();
     memory.watched_reads.clear();
     memory.statements.clear();

@@ -22,7 +22,7 @@ pub use crate::branch::{Branch, SplitView, StateId, View};
 pub use crate::costs::StatementCost;
 pub use crate::error::{BranchError, Result};
 pub use crate::extension::{Extension, SERVER_SETTINGS, install};
-pub use crate::layout::FallbackReason;
+pub use crate::layout::{FallbackReason, RESERVED_VALUE};
 pub use crate::self_test::run_self_test;
 pub use crate::summary::{Fallback, SequenceDraw, Summary};
 pub use crate::transaction::{Change, Notification, Transaction};

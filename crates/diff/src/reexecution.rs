@@ -613,7 +613,9 @@ impl Reexecution {
             let deviations = self.results[index].reference.iter();
             let fields: BTreeSet<_> = deviations.map(|found| &found.field).collect();
             let mut profile = comparator.settings.profile.write();
-            fields.into_iter().for_each(|field| profile.record_failure(&self.route, field));
+            fields
+                .into_iter()
+                .for_each(|field| profile.record_failure(&self.route, field, self.is_measuring));
         }
     }
 

@@ -72,6 +72,15 @@ pub struct GeneratedKey {
     pub values: Vec<i64>,
 }
 
+impl GeneratedKey {
+    /// Makes the draw at `position` return a value of the reserved range, if one of `values` is left then.
+    pub fn skip_draw(&mut self, position: usize) {
+        if position < self.values.len() {
+            self.values.insert(position, shadowtee_branch::RESERVED_VALUE);
+        }
+    }
+}
+
 /// The result of [`Branch::take_commits`](crate::Branch::take_commits). Transactions, events and schema
 /// changes are those since the last call. The other fields cover everything since the last reset.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -100,6 +109,8 @@ pub struct BranchCommits {
     pub read_tables: Vec<Arc<TableSchema>>,
     /// The most values that were drawn from the reserved range of one sequence.
     pub drawn_sequence_count: u64,
+    /// All values that the sequences of [`BranchSpec::generated_keys`] have returned.
+    pub drawn_keys: Vec<GeneratedKey>,
 }
 
 impl BranchCommits {
@@ -117,6 +128,7 @@ impl BranchCommits {
             statement_count: 0,
             read_tables: Vec::new(),
             drawn_sequence_count: 0,
+            drawn_keys: Vec::new(),
         }
     }
 }

@@ -105,7 +105,14 @@ async fn a_split_view_ends_after_its_statements_or_at_a_write() {
         assert_eq!(get_fallback_reason(&branch), Some(FallbackReason::InvalidSplitView));
         branch.reset(view).await.unwrap();
         execute(branch.get_client(), INCREMENT).await;
+        execute(&service, READ_AMOUNT).await;
         assert_eq!(get_fallback_reason(&branch), Some(FallbackReason::InvalidSplitView));
+
+        // No early statement reads the patched row's table.
+        branch.reset(view).await.unwrap();
+        execute(branch.get_client(), INCREMENT).await;
+        assert_eq!(execute(&service, &format!("{INCREMENT} RETURNING amount")).await, "13");
+        assert_eq!(get_fallback_reason(&branch), None);
     })
     .await;
 }

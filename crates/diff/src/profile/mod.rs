@@ -98,6 +98,8 @@ struct FieldProfile {
     is_regression: bool,
     /// How many requests were inconclusive because the control did not reproduce it.
     failure_count: u64,
+    /// The `failure_count` from which the next measurement is due, until a request has made it.
+    due_failure_count: u64,
 }
 
 #[derive(Debug, Default)]
@@ -247,8 +249,8 @@ impl Profile {
     /// Whether to spend restarts on finding out why the control does not reproduce `field`. That is
     /// done for the first request that shows it, and then at rapidly growing intervals.
     pub fn is_measurement_due(&self, route: &str, field: &str) -> bool {
-        let failure_count = self.get_field(route, field).map_or(0, |field| field.failure_count);
-        failure_count == 0 || (failure_count.is_power_of_two() && failure_count.ilog2() % 4 == 3)
+        self.get_field(route, field)
+            .is_none_or(|field| field.failure_count >= field.due_failure_count)
     }
 
     pub fn record_regression(&mut self, route: &str, field: &str) {
@@ -257,8 +259,14 @@ impl Profile {
         }
     }
 
-    pub fn record_failure(&mut self, route: &str, field: &str) {
-        self.update_field(route, field, |field| field.failure_count += 1);
+    /// Counts a request whose control has not reproduced `field`, and whether further rounds have looked for noise.
+    pub fn record_failure(&mut self, route: &str, field: &str, was_measured: bool) {
+        self.update_field(route, field, |field| {
+            if was_measured && field.failure_count >= field.due_failure_count {
+                field.due_failure_count = field.due_failure_count.saturating_mul(16).max(8);
+            }
+            field.failure_count += 1;
+        });
     }
 
     /// Records that executions of the control take different paths at `field`.

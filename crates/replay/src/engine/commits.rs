@@ -12,7 +12,8 @@ use shadowtee_masking::Masker;
 use shadowtee_state::{ChangeHistory, GeneratedKey, State};
 
 pub(super) use self::contradictions::UpdatedColumns;
-use super::search::CommitMatch;
+use super::patch::identify_table;
+use super::search::{CommitMatch, SkippedDraw, View};
 
 /// How many of production's transactions are compared with one of the control's: this many of those that
 /// share the most values with it, and as many of the next ones on its table.
@@ -156,10 +157,10 @@ impl CommitSearch<'_> {
     }
 }
 
-/// Returns the integers that the database generated for the rows which the transactions at `indexes` inserted.
-pub(super) fn list_generated_keys(history: &ChangeHistory, indexes: &[State]) -> Vec<GeneratedKey> {
+/// Returns the integers that the database generated for the rows which the key sources of `view` inserted.
+pub(super) fn list_generated_keys(history: &ChangeHistory, view: &View) -> Vec<GeneratedKey> {
     let mut keys = Vec::<GeneratedKey>::new();
-    let transactions = indexes.iter().filter_map(|&index| history.get_transaction(index));
+    let transactions = view.key_sources.iter().filter_map(|&index| history.get_transaction(index));
     let rows = transactions.flat_map(|it| &it.changes).map(|change| &change.row);
     for RowChange { table, new_values, .. } in
         rows.filter(|it| it.operation == RowOperation::Insert)
@@ -174,5 +175,29 @@ pub(super) fn list_generated_keys(history: &ChangeHistory, indexes: &[State]) ->
             }
         }
     }
+    for draw in &view.skipped_draws {
+        let is_drawn = |key: &&mut GeneratedKey| {
+            (identify_table(&key.table), key.column) == (draw.table, draw.column)
+        };
+        keys.iter_mut().filter(is_drawn).for_each(|key| key.skip_draw(draw.position));
+    }
     keys
+}
+
+/// Lists the draws in `drawn_keys` whose values no row of the control in `round` has, before the last one that a row has.
+/// Production has skipped those too, and its log does not show them.
+pub(super) fn list_skipped_draws(round: &Round, drawn_keys: &[GeneratedKey]) -> Vec<SkippedDraw> {
+    let mut draws = Vec::new();
+    for GeneratedKey { table, column, values } in drawn_keys {
+        let (name, table) = (&table.columns[*column].name, identify_table(table));
+        let rows = round.control.list_rows().filter(|row| identify_table(&row.table) == table);
+        let stored_values = HashSet::<i64>::from_iter(rows.filter_map(|row| {
+            let index = row.table.columns.iter().position(|it| it.name == *name)?;
+            row.new_values.get(index)?.as_ref()?.parse().ok()
+        }));
+        let end = values.iter().rposition(|value| stored_values.contains(value)).unwrap_or(0);
+        let positions = (0..end).filter(|&position| !stored_values.contains(&values[position]));
+        draws.extend(positions.map(|position| SkippedDraw { table, column: *column, position }));
+    }
+    draws
 }

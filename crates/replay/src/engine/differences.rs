@@ -4,6 +4,7 @@
 //! and other partitions can read the shared ones.
 
 mod attachment;
+mod delays;
 mod fetch;
 pub(super) mod references;
 mod shared_read;
@@ -254,6 +255,12 @@ pub(super) fn list_differences(
             differences.push((position, dated));
         }
     }
+    differences.extend(delays::list_delays(
+        comparator,
+        history,
+        (execution, effects),
+        counterparts,
+    ));
     differences
 }
 

@@ -6,6 +6,7 @@
 
 mod claims;
 mod doubts;
+mod splits;
 mod support;
 #[cfg(test)]
 mod tests;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shadowtee_capture::{RowChange, RowOperation, TableSchema, Timestamp};
-use shadowtee_state::{ChangeHistory, State};
+use shadowtee_state::{ChangeHistory, GeneratedKey, State};
 
 pub(super) use self::claims::CommitClaims;
 use self::doubts::Doubt;
@@ -35,8 +36,6 @@ const UNIQUE_VALUE_SCORE: f32 = 1.0;
 const MIN_UNREPEATED_TABLE_COUNT: usize = 3;
 /// The origin of this many rows of a transaction is looked up.
 const MAX_TRACED_ROW_COUNT: usize = 32;
-/// Another's commit is tried after each of this many first statements.
-const MAX_EARLY_STATEMENT_COUNT: u32 = 12;
 /// A commit's timestamp precedes its flush and its replication, so a read can miss it for this long.
 const MAX_VISIBILITY_DELAY: Duration = Duration::from_millis(250);
 
@@ -49,6 +48,17 @@ pub(super) struct View {
     pub time: Timestamp,
     /// The transactions whose generated keys the sequences return.
     pub key_sources: Vec<State>,
+    /// The draws that return none of those keys.
+    pub skipped_draws: Vec<SkippedDraw>,
+}
+
+/// A value of a sequence that no committed row has got, as for a conflicting row of an upsert.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct SkippedDraw {
+    pub table: TableId,
+    pub column: usize,
+    /// How many of the execution's draws from that sequence precede it.
+    pub position: usize,
 }
 
 /// How the control's transactions relate to those that production had yet to commit.
@@ -60,6 +70,8 @@ pub(super) struct CommitMatch {
     pub differing_fields: Vec<String>,
     /// Whether one of the request's own transactions has no counterpart.
     pub has_unmatched_write: bool,
+    /// In the order of their positions in each sequence.
+    pub skipped_draws: Vec<SkippedDraw>,
 }
 
 /// What the control did on one view.
@@ -85,6 +97,8 @@ pub(super) struct Reads {
     /// The states in which the rows that it found are the same.
     pub unchanged_states: Option<RangeInclusive<State>>,
     pub statement_count: u32,
+    /// What the sequences of production's keys have returned.
+    pub drawn_keys: Vec<GeneratedKey>,
 }
 
 /// What is known about a request before it is executed.
@@ -137,7 +151,7 @@ impl Attempt {
     /// Whether the control did what production did. What still differs in the rows just before
     /// production's commit is masked or generated.
     pub fn is_reproduced(&self) -> bool {
-        let CommitMatch { indexes, differing_fields, has_unmatched_write } = &self.commits;
+        let CommitMatch { indexes, differing_fields, has_unmatched_write, .. } = &self.commits;
         self.distance == 0
             && !has_unmatched_write
             && (differing_fields.is_empty() || indexes.first() == Some(&self.view.state))
@@ -270,7 +284,15 @@ impl StateSearch {
             early_view: None,
             time: time.clamp(self.interval.start, self.interval.end),
             key_sources: key_sources.iter().copied().filter(|&index| index >= state).collect(),
+            skipped_draws: Vec::new(),
         }
+    }
+
+    /// Returns the view just before `commits`, or the latest one, with their keys.
+    fn create_view_before(&self, history: &ChangeHistory, commits: &CommitMatch) -> View {
+        let state = commits.indexes.first().map_or(self.latest, |&index| index.min(self.latest));
+        let view = self.create_view(history, state, &commits.indexes);
+        View { skipped_draws: commits.skipped_draws.clone(), ..view }
     }
 
     /// Returns whether `attempt` is the best so far.
@@ -284,7 +306,7 @@ impl StateSearch {
     /// A lesser rank is better. A transaction that is only similar to the control's, and shares no value
     /// with the request, is probably another's.
     fn rank_attempt(&self, attempt: &Attempt) -> (usize, u8, bool, Reverse<usize>, usize) {
-        let CommitMatch { indexes, differing_fields, has_unmatched_write } = &attempt.commits;
+        let CommitMatch { indexes, differing_fields, has_unmatched_write, .. } = &attempt.commits;
         let is_ranked = self.ranking.iter().any(|entry| indexes.contains(&entry.0));
         let class = match () {
             () if *has_unmatched_write => 3,
@@ -345,12 +367,21 @@ impl StateSearch {
         is_eligible: impl Fn(&View) -> bool,
     ) -> Option<View> {
         let (best, last) = (self.get_best(), self.attempts.last()?);
-        let own_commits = [best, last].into_iter().filter_map(|Attempt { commits, .. }| {
-            let state = commits.indexes.first().filter(|&&index| index <= self.latest)?;
-            Some(self.create_view(history, *state, &commits.indexes))
-        });
-        let create_view = |state| self.create_view(history, state, &best.view.key_sources);
-        let sources = [best, last].into_iter().flat_map(|it| self.find_value_sources(history, it));
+        let own_commits = [&best.commits, &last.commits]
+            .into_iter()
+            .filter(|commits| commits.indexes.first().is_some_and(|&index| index <= self.latest))
+            .map(|commits| self.create_view_before(history, commits));
+        let create_view = |state| View {
+            skipped_draws: best.view.skipped_draws.clone(),
+            ..self.create_view(history, state, &best.view.key_sources)
+        };
+        // A value from a worse attempt may lead ever further into the past of a busy row.
+        let list_sources =
+            |attempt| self.find_value_sources(history, attempt).into_iter().map(create_view);
+        let sources = [best, last]
+            .into_iter()
+            .filter(|it| it.distance <= best.distance)
+            .flat_map(list_sources);
         let at_time = |time| View { time, ..best.view.clone() };
         // A request that finds some of its own commits applied takes another path.
         let before_own_commits = best.commits.has_unmatched_write.then_some(self.earliest);
@@ -365,11 +396,13 @@ impl StateSearch {
             || std::iter::once_with(|| self.list_nearby_states(history, best)).flatten();
         let mut views = (before_own_commits.into_iter().map(create_view))
             .chain(own_commits)
-            .chain(sources.map(create_view))
+            .chain(self.list_combined_views())
+            .chain(sources)
             .chain(self.list_likely_states(best).map(create_view))
             .chain([self.interval.end, self.interval.start].map(at_time))
             .chain(list_nearby_states().filter(has_other_rows).map(create_view))
             .chain(self.list_split_views(history, best))
+            .chain([last].into_iter().flat_map(list_sources))
             .chain(list_nearby_states().map(create_view));
         views.find(|view| is_eligible(view) && !self.is_covered(history, view))
     }
@@ -387,9 +420,10 @@ impl StateSearch {
 
     fn is_covered(&self, history: &ChangeHistory, view: &View) -> bool {
         self.attempts.iter().any(|attempt| {
-            let View { state, early_view, time, key_sources } = &attempt.view;
+            let View { state, early_view, time, key_sources, skipped_draws } = &attempt.view;
             let is_at_own_commit = view.key_sources.first() == Some(&view.state);
-            (early_view, key_sources) == (&view.early_view, &view.key_sources)
+            (early_view, key_sources, skipped_draws)
+                == (&view.early_view, &view.key_sources, &view.skipped_draws)
                 && match *state == view.state {
                     true => *time == view.time,
                     false => !is_at_own_commit && attempt.covers_state(history, view.state),
@@ -424,27 +458,6 @@ impl StateSearch {
         let mut states = Vec::from_iter(indexes.map(|index| index + usize::from(index >= origin)));
         states.sort_unstable_by_key(|&state| (state < self.earliest, state.abs_diff(origin)));
         states.into_iter()
-    }
-
-    /// Lists the views in which others commit between two statements of `attempt`.
-    fn list_split_views(
-        &self,
-        history: &ChangeHistory,
-        attempt: &Attempt,
-    ) -> impl Iterator<Item = View> {
-        let view = match attempt.commits.indexes.first() {
-            Some(&index) => {
-                self.create_view(history, index.min(self.latest), &attempt.commits.indexes)
-            }
-            None => self.create_view(history, self.latest, &[]),
-        };
-        let has_change =
-            [self.earliest, view.state].iter().any(|&it| !attempt.covers_state(history, it));
-        let end = attempt.reads.statement_count.min(MAX_EARLY_STATEMENT_COUNT + 1);
-        let (earliest, is_useful) = (self.earliest, has_change && self.earliest < view.state);
-        (1..end)
-            .filter(move |_| is_useful)
-            .map(move |count| View { early_view: Some((earliest, count)), ..view.clone() })
     }
 
     /// Returns the state after the updates that wrote production's values, and the state before those that

@@ -6,6 +6,7 @@ use foldhash::{HashMap, HashSet};
 use shadowtee_branch::{
     Branch, BranchError, Extension, Fallback, FallbackReason, SequenceDraw, Summary, View,
 };
+use shadowtee_capture::TableSchema;
 use shadowtee_database::{DatabaseEvent, PatchOperation, mark_transaction_ids};
 
 use super::catalog::Catalog;
@@ -21,6 +22,8 @@ pub(super) struct DatabaseBranch {
     omitted_rows: OmittedRows,
     /// By OID: the furthest value that the service has ever drawn from a reserved range.
     furthest_values: HashMap<u32, i64>,
+    /// The OID of each sequence that the last reset has supplied with values, and its table and column.
+    supplied_columns: Vec<(u32, Arc<TableSchema>, usize)>,
 }
 
 /// Whether another view, and not a private database, avoids `fallback`.
@@ -45,6 +48,7 @@ impl DatabaseBranch {
             catalog: catalog.clone(),
             omitted_rows: OmittedRows::default(),
             furthest_values: HashMap::default(),
+            supplied_columns: Vec::new(),
         })
     }
 
@@ -63,9 +67,11 @@ impl DatabaseBranch {
             result => result?,
         }
         self.branch.set_sequence_offset(spec.sequence_offset)?;
+        self.supplied_columns.clear();
         for GeneratedKey { table, column, values } in &spec.generated_keys {
             if let Some(id) = self.catalog.find_sequence(table, *column).await? {
                 self.branch.supply_sequence_values(id, values)?;
+                self.supplied_columns.push((id, table.clone(), *column));
             }
         }
         let omitted_indexes =
@@ -98,6 +104,14 @@ impl DatabaseBranch {
         let mut summary = self.branch.get_summary();
         let drawn_count = self.record_draws(&summary.sequence_draws);
         commits.drawn_sequence_count = commits.drawn_sequence_count.max(drawn_count);
+        commits.drawn_keys.extend(self.supplied_columns.iter().map(|(id, table, column)| {
+            let draws = summary.sequence_draws.iter().filter(|draw| draw.sequence_id == *id);
+            GeneratedKey {
+                table: table.clone(),
+                column: *column,
+                values: draws.map(|it| it.value).collect(),
+            }
+        }));
         let draws = summary.sequence_draws.iter().filter(|draw| draw.is_supplied);
         let supplied_values = HashSet::from_iter(draws.map(|draw| (draw.sequence_id, draw.value)));
         let has_produced = |id, value| {

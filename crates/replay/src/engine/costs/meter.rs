@@ -23,6 +23,21 @@ pub(in crate::engine) struct SideCost {
     pub is_cold: bool,
 }
 
+impl SideCost {
+    /// Whether each of the request's statements has the position of its counterpart in `other`, even if its text differs.
+    pub fn has_statement_positions_of(&self, other: &Self) -> bool {
+        let [own, other] = [self, other].map(|cost| {
+            let statements = cost.statements.iter().flatten();
+            Vec::from_iter(statements.filter(|it| !cost.background_hashes.contains(&it.hash)))
+        });
+        own.len() == other.len()
+            && own.iter().zip(&other).all(|(left, right)| {
+                left.execution_count == right.execution_count
+                    && (left.hash == right.hash || other.iter().all(|it| it.hash != left.hash))
+            })
+    }
+}
+
 #[derive(Default)]
 pub(in crate::engine) struct CostMeter {
     /// Present from `start` until `stop`.

@@ -29,7 +29,7 @@ impl RequestReplay<'_> {
                 state,
                 key_sources: vec![state],
                 time: subject.get_start(),
-                early_view: None,
+                ..View::default()
             };
             list_changes().any(|index| index == state).then_some(earlier)
         })

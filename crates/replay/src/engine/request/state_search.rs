@@ -9,7 +9,7 @@ use shadowtee_verdict::{InconclusiveReason, VerdictKind};
 
 use super::{Outcome, RequestReplay};
 use crate::ReplayError;
-use crate::engine::commits::{CommitSearch, Counterparts};
+use crate::engine::commits::{CommitSearch, Counterparts, list_skipped_draws};
 use crate::engine::pair::Execution;
 use crate::engine::pool::AllowedHistory;
 use crate::engine::search::{Attempt, SearchRequest, StateSearch, View};
@@ -96,6 +96,7 @@ impl RequestReplay<'_> {
         let mut counterparts = self.find_counterparts(&view, &execution);
         // Production may have committed it after `log_end`.
         counterparts.own.has_unmatched_write &= self.has_states;
+        counterparts.own.skipped_draws = list_skipped_draws(round, &execution.reads.drawn_keys);
         let distance = comparator.measure_distance(round);
         let mut attempt = Attempt {
             view: view.clone(),

@@ -24,10 +24,8 @@ impl Attempt {
         self.commits.differing_fields.iter().map(hash_value)
     }
 
-    /// Whether it may have read `table`. A private database reports no reads.
-    fn may_have_read(&self, table: TableId) -> bool {
-        self.reads.tables.is_empty() && !self.is_read_only()
-            || self.reads.tables.iter().any(|it| identify_table(it) == table)
+    fn has_read(&self, table: TableId) -> bool {
+        self.reads.tables.iter().any(|it| identify_table(it) == table)
     }
 }
 
@@ -112,9 +110,10 @@ impl StateSearch {
     ) -> Option<View> {
         let own_indexes = &best.commits.indexes;
         // Such an attempt can lack the keys of the further transactions, or another writer's earlier commit.
-        let mut longer = self.attempts.iter().map(|it| &it.commits.indexes).filter_map(|indexes| {
-            let has_more = indexes.len() > own_indexes.len() && indexes[0] < best.view.state;
-            has_more.then(|| self.create_view(history, indexes[0], indexes))
+        let mut longer = self.attempts.iter().filter_map(|Attempt { commits, .. }| {
+            let has_more =
+                commits.indexes.len() > own_indexes.len() && commits.indexes[0] < best.view.state;
+            has_more.then(|| self.create_view_before(history, commits))
         });
         if let Some(view) = longer.find(|view| !self.is_covered(history, view)) {
             return Some(view);
@@ -122,7 +121,7 @@ impl StateSearch {
         let first_unchanged = best.reads.unchanged_states.as_ref().map_or(0, |it| *it.start());
         let may_be_own = |&index: &State| {
             let mut tables =
-                list_tables(history, index).into_iter().filter(|&it| best.may_have_read(it));
+                list_tables(history, index).into_iter().filter(|&it| best.has_read(it));
             tables.any(|table| {
                 index < first_unchanged || self.has_rare_values(history, best, index, table)
             }) || list_removal_tables(history, best, index).any(|it| self.doubts.contains(&it))
@@ -148,5 +147,5 @@ fn list_removal_tables(
     let removals = changes.filter(|change| change.row.operation != RowOperation::Insert);
     removals
         .map(|change| identify_table(&change.row.table))
-        .filter(|&table| attempt.may_have_read(table))
+        .filter(|&table| attempt.has_read(table))
 }

@@ -45,7 +45,7 @@ fn describe_write<'a>(seconds: Range<u64>, values: &'a [&'a str]) -> SearchReque
 
 /// Returns an attempt that read the table, wrote nothing and has production's response.
 fn create_attempt(view: View) -> Attempt {
-    let reads = Reads { tables: vec![create_table()], unchanged_states: None, statement_count: 3 };
+    let reads = Reads { tables: vec![create_table()], statement_count: 3, ..Reads::default() };
     Attempt { view, reads, ..Attempt::default() }
 }
 
@@ -77,7 +77,7 @@ fn a_write_starts_just_before_the_commit_that_shares_its_values() {
         run_search(&build_history(&INSERTS), &request, |attempt| attempt.commits.indexes.push(1));
     assert_eq!(
         view,
-        View { state: 1, early_view: None, time: at_second(10), key_sources: vec![1] }
+        View { state: 1, time: at_second(10), key_sources: vec![1], ..View::default() }
     );
     assert_eq!(search.attempt_count(), 1);
 }
@@ -264,6 +264,7 @@ fn a_bisection_finds_an_own_commit_after_one_that_the_request_needs() {
     let rows = Vec::from_iter((100..200).map(|id| format!("{id} 5 open")));
     let history = build_history(&Vec::from_iter(rows.iter().map(|row| ("", &**row))));
     let (search, view) = run_search(&history, &describe_write(5..1005, &["199"]), |attempt| {
+        attempt.reads.unchanged_states = Some(attempt.view.state..=attempt.view.state);
         match attempt.view.state {
             ..=90 => attempt.distance = shadowtee_diff::OTHER_STATUS_DISTANCE,
             91 => attempt.commits.indexes.extend([91, 99]),
@@ -322,4 +323,28 @@ fn a_search_that_is_cut_short_settles_no_unreproduced_field() {
         ..create_attempt(search.first_view().clone())
     });
     assert_eq!(search.list_unsettled_fields(&history), ["count"]);
+}
+
+#[test]
+fn a_split_view_joins_the_states_that_reproduce_each_field() {
+    let rows =
+        Vec::from_iter((100..170).map(|count| [count, count + 1].map(|it| format!("1 {it} open"))));
+    let history = build_history(&Vec::from_iter(rows.iter().map(|[old, new]| (&**old, &**new))));
+    let request = SearchRequest { has_safe_method: true, ..describe_write(5..705, &[]) };
+    let (search, view) = run_search(&history, &request, |attempt| {
+        let View { state, early_view, .. } = attempt.view;
+        let first_state = early_view.map_or(state, |it| it.0);
+        let second_state = early_view.filter(|it| it.1 > 1).map_or(state, |it| it.0);
+        for (field, expected, actual) in [("first", 35, first_state), ("second", 41, second_state)]
+        {
+            if expected != actual {
+                attempt.unreproduced_fields.insert(field.into(), actual as u64);
+                attempt
+                    .changed_values
+                    .push(((100 + expected).to_string(), (100 + actual).to_string()));
+            }
+        }
+        attempt.distance = attempt.changed_values.len();
+    });
+    assert_eq!((view.early_view, view.state, search.attempt_count()), (Some((35, 1)), 41, 3));
 }
