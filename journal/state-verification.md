@@ -46,8 +46,10 @@ These runs used a development build on ten cores that other work saturated, so p
 |---|---|---|---|
 | 700 requests/s, with the rules above | 20,353 | 0 | 7 |
 | 900 requests/s, with the rules above | 40,188 | 0 | 113 |
+| 900 requests/s, with the two fixes below, ended by its timeout at 70% of its requests | 70,867 | 0 | 0 |
 
-The first run's search made 1,069 further executions. Traces of the second showed two causes:
+The search made 1,069 further executions in the first run, and 7,745 for 74,784 requests in the third. No run of the earlier
+search on the same captures gives a baseline. Traces of the second showed two causes:
 
 - In the examples read, an order needed a split view and found it, but the candidate's patch had a row that was inserted between the two states. No early
   statement read that table. The view is now invalid only if one does.
