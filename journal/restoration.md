@@ -53,12 +53,13 @@ The model found the first three, and the load test the fourth.
 - That an unlogged write can be dated at its response. The session's next write without a counterpart is dated at production's last commit, which precedes that response.
 - That a row's first private difference can start from the shared row. After the log's end that lacks the session's own shared differences.
 - That a history has no transaction after `complete_through`. Its last one is a nanosecond later.
+- That updates can be shared after the session has got them. A delete then no longer showed that the session had inserted its row, and hid other sessions' rows with that key.
 - That the script of FAULT-8 needs only a restart during a stall. It passed on the old code until its sessions ran one at a time.
 
 ## What remains
 
 - The updates that sessions share without a change log are not logged. After a failover both sides lack them.
 - An engine whose log has ended, or that has none, reads all commits since then when it starts.
-- A session that reaches `max_age` is restored from its last `idle_timeout` only.
+- A client that is active for longer than `max_age` is restored from its last `max_age` only.
 - LIMIT-9 and B7 have no fix. A session whose earlier request was purged and one that had none leave the same log. Two dropped copies with different bodies leave the same
   gap, and without a change log nothing else has their rows.

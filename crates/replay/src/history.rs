@@ -26,12 +26,25 @@ pub(crate) struct SessionHistory {
     /// The session's earlier requests with their calls, in order. If it began because its
     /// predecessor reached `max_age`, they include that one's last `idle_timeout`.
     pub requests: Vec<RecordedRequest>,
+    /// That predecessor's requests before those, for up to `max_age`.
+    pub older_requests: Vec<RecordedRequest>,
     /// The session may have made further requests up to this timestamp, which are not available.
     pub missing_through: Timestamp,
     /// The newest time at which a request of the session was dropped before it was saved.
     pub last_gap_at: Timestamp,
     /// The session of the client's first cookie, if the history reaches back past a rotation.
     pub first_session: Option<SessionId>,
+}
+
+impl SessionHistory {
+    /// Returns `requests`, after those of `older_requests` that follow `time`.
+    pub fn list_requests_after(self, time: Timestamp) -> Vec<RecordedRequest> {
+        self.older_requests
+            .into_iter()
+            .filter(|it| it.timestamp() > time)
+            .chain(self.requests)
+            .collect()
+    }
 }
 
 /// Returns, for the session of each of `next_requests`, its requests at or before `cursor`, and those
@@ -115,15 +128,24 @@ pub(crate) async fn fetch_key_histories(
             history.last_gap_at = Timestamp(0);
         }
         mark_uncertain_order(&mut history.requests, next);
+        // The search can have passed the end of an idle time.
+        let mut later = next.timestamp();
+        let is_continued = |request: &RecordedRequest| {
+            request.timestamp() + limits.idle_timeout
+                >= std::mem::replace(&mut later, request.timestamp())
+        };
+        let continued = Vec::from_iter(history.requests.drain(..).take_while(is_continued));
         requests.extend(
-            history.requests.drain(..).rev().filter(|request| request.timestamp() >= oldest),
+            continued.into_iter().rev().map(|request| (request.timestamp() < oldest, request)),
         );
     }
+    let (are_older, mut requests): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
     if let Some(oldest) = requests.iter().map(RecordedRequest::timestamp).min() {
         log.fetch_calls(&mut requests, oldest - MAX_LATENCY).await?;
     }
-    for request in requests {
-        histories.entry(request.session).or_default().requests.push(request);
+    for (request, is_older) in requests.into_iter().zip(are_older) {
+        let history = histories.entry(request.session).or_default();
+        if is_older { &mut history.older_requests } else { &mut history.requests }.push(request);
     }
     Ok(histories)
 }

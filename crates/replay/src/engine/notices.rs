@@ -73,6 +73,8 @@ struct OtherPartition {
 pub(super) struct OtherPartitions {
     partitions: HashMap<SlotRange, OtherPartition>,
     results: HashMap<CaptureId, Rc<EarlyResult>>,
+    /// The results of partitions that have ended. After a division, others execute their requests again.
+    ended_results: HashMap<CaptureId, Rc<EarlyResult>>,
 }
 
 impl Attachment {
@@ -158,8 +160,10 @@ impl OtherPartitions {
         };
         for &(key @ (time, id), _) in &requests {
             partition.keys.insert(key);
-            let create_result =
-                || Rc::new(EarlyResult { slots, time, attachment: RefCell::default() });
+            let create_result = || {
+                let attachment = self.ended_results.remove(&id).map(|it| it.attachment.clone());
+                Rc::new(EarlyResult { slots, time, attachment: attachment.unwrap_or_default() })
+            };
             self.results.entry(id).or_insert_with(create_result);
         }
         requests.into_iter().filter_map(|((_, id), bytes)| Some((id, bytes?))).collect()
@@ -167,7 +171,7 @@ impl OtherPartitions {
 
     /// Returns the part of `attachment` that no notice has had for the request `id`.
     pub fn add_attachment(&self, id: CaptureId, mut attachment: Attachment) -> Attachment {
-        if let Some(result) = self.results.get(&id) {
+        if let Some(result) = self.results.get(&id).or(self.ended_results.get(&id)) {
             let mut known = result.attachment.borrow_mut();
             let known_count = known.as_ref().map_or(0, |it| it.differences.len());
             attachment.differences.drain(..known_count.min(attachment.differences.len()));
@@ -186,10 +190,13 @@ impl OtherPartitions {
                 progress.committed.max(*cursors.get(slots).unwrap_or(&Timestamp::MAX));
             while let Some(&(_, id)) = keys.first().filter(|key| key.0 <= progress.committed) {
                 keys.pop_first();
-                self.results.remove(&id);
+                let result = self.results.remove_entry(&id);
+                self.ended_results.extend(result.filter(|_| !cursors.contains_key(slots)));
             }
             cursors.contains_key(slots)
         });
+        let committed = self.get_progress(None).committed;
+        self.ended_results.retain(|_, result| result.time > committed);
     }
 
     /// Returns the progress of the slowest partitions that have `slot`, or any slot.
@@ -281,6 +288,22 @@ mod tests {
         set_cursor(&mut others, 20);
         assert!(others.has_finished(&result) && others.find_result(id).is_none());
         assert_eq!(result.attachment.take().unwrap().differences.len(), 3);
+    }
+
+    #[test]
+    fn a_difference_is_added_once_although_a_division_has_ended_its_partition() {
+        let (mut others, id) = (OtherPartitions::default(), build_header(20).id);
+        others.add_notice(send_notice(
+            &mut NoticeQueue::default(),
+            20,
+            build_progress([9, 25, 15]),
+        ));
+        assert_eq!(others.add_attachment(id, build_attachment(2)).differences.len(), 2);
+        let half = SlotRange::ALL.split(2).next().unwrap();
+        others.set_cursors(&HashMap::from_iter([(half, Timestamp(9))]));
+        assert_eq!(others.add_attachment(id, build_attachment(3)).differences.len(), 1);
+        others.set_cursors(&HashMap::from_iter([(half, Timestamp(20))]));
+        assert!(others.ended_results.is_empty());
     }
 
     #[test]

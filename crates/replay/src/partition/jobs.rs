@@ -117,7 +117,7 @@ impl Partition {
             let first_needed = session.started_at.max(self.context.run.start);
             session.has_purged_requests.update(|it| it || earlier.missing_through > first_needed);
             session.early_results.take();
-            history = earlier.requests;
+            history = earlier.list_requests_after(Timestamp::default());
             engine = self.generations.get_engine(&session).await;
             has_states = engine.wait_for_states(&subject).await?;
         }

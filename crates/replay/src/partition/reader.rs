@@ -16,7 +16,7 @@ use crate::intake::{Intake, RecordedRequest};
 use crate::rotation::SessionAliases;
 use crate::run_log::retry_call;
 use crate::session::Session;
-use crate::session_table::{Continuation, SessionLimits};
+use crate::session_table::Continuation;
 
 /// A live run that is less than this far behind does not wait for a new generation to start.
 const MAX_CAUGHT_UP_LAG: Duration = Duration::from_secs(30);
@@ -134,8 +134,8 @@ impl Partition {
     }
 
     fn begin_session(&self, request: RecordedRequest, history: SessionHistory) -> Job {
-        let SessionHistory { started_at, requests: history, missing_through, last_gap_at, .. } =
-            history;
+        let SessionHistory { started_at, missing_through, last_gap_at, .. } = history;
+        let history = history.list_requests_after(Timestamp::default());
         let is_first_of_session = started_at.is_none();
         let started_at = started_at.unwrap_or(request.timestamp());
         let first = history.iter().find(|first| first.timestamp() == started_at);
@@ -155,7 +155,7 @@ impl Partition {
     }
 
     /// Begins the successor of a session that has reached `max_age`. Its client may be in the middle
-    /// of a checkout, so it keeps the state, or on a new generation repeats the latest requests.
+    /// of a checkout, so it keeps the state, or is restored on a new generation.
     async fn roll_over(
         &self,
         request: RecordedRequest,
@@ -166,13 +166,12 @@ impl Partition {
         let previous = previous.filter(|previous| previous.generation == session.generation);
         let mut history = Vec::new();
         if previous.is_none() {
-            let idle_timeout = self.context.run.spec.replay.idle_timeout;
-            let limits = SessionLimits { idle_timeout, max_age: idle_timeout };
+            let limits = (&self.context.run.spec.replay).into();
             let cursor = timestamp - Duration::from_nanos(1);
             let histories = fetch_histories(&self.log, limits, &[&request], cursor).await?;
             let earlier = histories.into_values().next().unwrap_or_default();
             session.has_gap.set(earlier.last_gap_at > snapshot_timestamp);
-            history = earlier.requests;
+            history = earlier.list_requests_after(Timestamp::default());
         }
         let was_dropped = previous.as_ref().is_some_and(|old| old.drop_reason.get().is_some());
         session.has_gap.update(|has_gap| has_gap || was_dropped);

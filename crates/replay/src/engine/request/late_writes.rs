@@ -69,6 +69,7 @@ impl RequestReplay<'_> {
         let Outcome { execution, .. } = outcome;
         let (session, effects) = (revision.session, revision.select_further_effects(execution));
         self.publish_late_keys(session, execution, &effects);
+        self.share_unlogged_updates(&session.borrow(), (outcome, &effects), has_passed);
         self.record_unlogged_writes(session, outcome, &effects);
         self.record_own_values(&mut session.borrow_mut(), outcome, &effects);
         session.borrow_mut().add_revision(self.get_next_sequence_offset(execution));

@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 
+use foldhash::HashSet;
 use shadowtee_capture::{ColumnSchema, RowChange, RowOperation};
 use shadowtee_diff::{EffectSelection, RowDifference};
 use shadowtee_state::State;
@@ -13,7 +14,7 @@ use shadowtee_verdict::Side;
 use super::{Outcome, RequestReplay};
 use crate::engine::SessionMemory;
 use crate::engine::differences::{Date, DatedDifference, generates_key, get_position_after};
-use crate::engine::patch::{Position, get_change, split_difference};
+use crate::engine::patch::{Position, get_change, identify_row, split_difference};
 
 pub(super) fn is_number(column: &ColumnSchema) -> bool {
     matches!(&*column.type_name, "smallint" | "integer" | "bigint" | "numeric")
@@ -117,23 +118,30 @@ impl RequestReplay<'_> {
     }
 
     /// Lets other sessions see the updates and deletes in the unlogged `effects` of `outcome`, except those of rows that
-    /// `session` has inserted. With shared `differences` they see them whole, since those may mirror any column.
+    /// `session` has inserted. With shared differences they see them whole, since those may mirror any column.
+    /// Call it before `session` gets those writes.
     pub(super) fn share_unlogged_updates(
         &self,
         session: &SessionMemory,
         (outcome, effects): (&Outcome, &EffectSelection),
-        differences: &[(Position, DatedDifference)],
+        has_passed: bool,
     ) {
+        let [_, effects] = &self.split_at_log_end(outcome, effects);
         let list_updates = |side| {
+            let inserts = effects
+                .list_rows(&outcome.execution.round, side)
+                .filter(|it| it.operation == RowOperation::Insert);
+            let inserted_ids = HashSet::from_iter(inserts.map(identify_row));
             let rows = effects.list_rows(&outcome.execution.round, side);
             rows.filter(move |row| {
-                row.operation != RowOperation::Insert && !session.has_inserted(side, row)
+                !inserted_ids.contains(&identify_row(row)) && !session.has_inserted(side, row)
             })
         };
         let parts = Vec::from_iter(list_updates(Side::Control).filter_map(get_shared_part));
         if parts.is_empty() {
             return;
         }
+        let differences = self.list_differences(session, (outcome, effects), has_passed);
         let shared = Vec::from_iter(
             differences.iter().filter(|it| it.1.is_shared).map(|it| &it.1.difference),
         );
