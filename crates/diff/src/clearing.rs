@@ -50,6 +50,19 @@ fn is_within_change(term: &ChangedTerm, change: &ChangedTerm) -> bool {
     is_contained || overlaps && (term.is_aligned() || !change.is_aligned())
 }
 
+/// Whether `found` is a value in the member, call or row that `path` adds or removes.
+fn is_part_of_path(found: &Deviation, path: &Deviation) -> bool {
+    let name = match path.channel {
+        Channel::Rows => path.field.split(' ').next().unwrap_or_default(),
+        _ => &path.field,
+    };
+    let rest = found.field.strip_prefix(name);
+    path.channel == found.channel
+        && path.is_structural()
+        && !found.terms.is_empty()
+        && rest.is_some_and(|rest| !rest.starts_with(char::is_alphanumeric))
+}
+
 impl ControlChanges {
     pub(crate) fn add_deviations(
         &mut self,
@@ -96,7 +109,10 @@ impl ControlChanges {
         let is_varying = |term: &ChangedTerm| {
             changes.clone().flat_map(|it| &it.terms).any(|change| is_within_change(term, change))
         };
-        self.has_candidate_value(found)
+        // A value that the control has in only some rounds has no two samples, so its shape must show a draw.
+        let is_optional = self.0.iter().any(|it| is_part_of_path(found, &it.deviation));
+        is_optional && found.terms.iter().all(|term| found.is_generated(term))
+            || self.has_candidate_value(found)
             || match found.terms.is_empty() {
                 // Random elements or words can pair up as changed ones in one round, and as surplus ones in another.
                 true => is_random && changes.any(|_| found.field.contains("[]")),
@@ -127,10 +143,15 @@ pub(crate) fn may_be_rare_path(
 }
 
 /// Whether the control of `result` is a reference for the candidate in `found`.
-fn has_reference(result: &RoundResult, found: &Deviation) -> bool {
+fn has_reference(result: &RoundResult, found: &Deviation, results: &[RoundResult]) -> bool {
+    // No noise is measured on a path that the control takes instead of production's in only some rounds.
+    let has_other_path = result.reference.iter().any(Deviation::is_structural)
+        && results.iter().any(|it| std::ptr::eq(it, result))
+        && results.iter().any(RoundResult::is_reproduced);
     let is_own_error = found.is_server_error() && found.has_reference_below_500();
     result.is_reproduced()
         || result.control_only.is_empty()
+            && !has_other_path
             && (result.is_control_usable || !result.has_unanswered_call && is_own_error)
 }
 
@@ -150,7 +171,7 @@ pub(crate) fn find_clearance(
         && !others.any(|other| {
             !std::ptr::eq(other, result) && other.candidate.iter().any(|it| it.is_at(found))
         });
-    if !conditions.can_blame || !has_reference(result, found) || is_single_failure {
+    if !conditions.can_blame || !has_reference(result, found, results) || is_single_failure {
         return Some(Clearance::RecordedCause);
     }
     if result.repeated_fields.contains(&found.field) {

@@ -380,12 +380,16 @@ fn check_evidence(results: &[RoundResult], conditions: Conditions) -> Option<Dec
     if first_clean.is_some_and(|result| result.has_running_clock) {
         return Some(Decision::Withheld(first_index, InconclusiveReason::Clock));
     }
-    let mut deviations = unexplained.iter().map(|(_, found)| found);
-    let warm_round_count =
-        match deviations.clone().any(|it| profile.does_control_vary(route, &it.field)) {
-            true => VARIATION_ROUND_COUNT,
-            false => 0,
-        };
+    let mut deviations = unexplained.iter().map(|&(_, found)| found);
+    // An effect that the control has never had may still be one that it has for a random share of the requests.
+    let may_vary = |found: &Deviation| {
+        profile.does_control_vary(route, &found.field)
+            || found.is_structural() && found.channel != Channel::Response
+    };
+    let warm_round_count = match deviations.clone().any(may_vary) {
+        true => VARIATION_ROUND_COUNT,
+        false => 0,
+    };
     let is_known = deviations.clone().any(|found| is_shown_first(found, conditions))
         && deviations.all(|found| profile.is_intermittent(route, &found.field));
     let new_process_count = results.iter().filter(|result| result.has_new_processes).count();

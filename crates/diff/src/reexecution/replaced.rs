@@ -74,8 +74,10 @@ impl Reexecution {
         let result = execution.assess(&scope);
         let changes =
             execution.repetition.as_ref().map(|it| it.compare_repetition(&scope, &execution.round));
+        let changes = changes.unwrap_or_default();
+        self.record_control_differences(comparator, &changes);
         // The two pairs remember different requests.
-        self.control_changes.add_deviations(&changes.unwrap_or_default(), Inputs::Different, None);
+        self.control_changes.add_deviations(&changes, Inputs::Different, None);
         self.shown_fields = self.list_shown_fields(&execution, &result);
         self.replaced_results.push(result);
         self.replaced_executions.push(execution);

@@ -256,3 +256,34 @@ fn a_replaced_execution_counts_unless_its_inputs_or_the_control_explain_it() {
         assert_eq!(decide_with_replaced_execution(amounts), expected, "{amounts:?}");
     }
 }
+
+#[test]
+fn a_service_with_a_random_value_on_a_random_path_rarely_fails_against_itself() {
+    let mut failures = Vec::new();
+    for seed in 0..90 {
+        let (mut session, mut summary) =
+            (Session { seed, ..Session::new() }, RunSummary::default());
+        let interval = [2, 5, 12][seed as usize % 3];
+        for _ in 0..80 {
+            session.state = Default::default();
+            summary.add(&session.compare_service("POST /a", |execution| {
+                let code = execution.random.fork(1).draw_uuid();
+                match (execution.random.draw_below(interval), seed / 3 % 3) {
+                    (0, 0) => respond_with_text("coupon", &code),
+                    (0, 1) => respond_ok(&format!(r#"{{"coupon":{{"code":"{code}"}}}}"#)),
+                    (0, _) => write(&[("coupons", "", &format!("code={code}"))]),
+                    _ => write(&[]),
+                }
+            }));
+        }
+        let reasons = summary.count_inconclusive_reasons();
+        let count = reasons.get(&InconclusiveReason::NotReproduced).copied().unwrap_or(0);
+        if summary.verdicts.mismatches > 0
+            || count > summary.rare_paths.count_explained_requests("POST /a")
+        {
+            failures.push(format!("seed {seed}: {:?} {reasons:?}", summary.verdicts));
+        }
+    }
+    // The counts of a short run can be unbalanced by chance.
+    assert!(failures.len() <= 1, "{failures:?}");
+}
