@@ -37,6 +37,13 @@ a request, and a session's repeated earlier requests. A revised verdict starts w
 - The test of a fixed control took a part that each process draws for a regression, in 1 of 300 generated services. It now skips such a field unless that is a choice.
 - The script of ENGINE-4 still failed on 2 of 12 routes. The first guess was that the engine counts no process as new whose control has just taken another path, so that this change was not recorded. With that fixed, 1 of 12 failed.
   When the control alone inserts the row, production has no counterpart, so a search replaces the execution, and the missing row became the candidate's. The control's change between a replaced execution and its repetition now counts.
+- A random value on a random path, such as a coupon's code for one order in 12, failed the gate against itself in 18 of 90 simulated runs of 80 requests. When both sides take the path, no two rounds teach that value.
+  It is now cleared if it has a generated shape and the control has the path in only some rounds. One of the 90 still fails, which is not diagnosed.
+
+## What remains
+
+The counts compare only whether a side takes a rare path. Its values are compared only if both take it in one round, so a wrong amount in a row of 2% of the requests can pass (RECHECK-2,
+`engine/wrong_value_on_rare_path_passes_gate.py`).
 
 ## A correction of the rule
 
