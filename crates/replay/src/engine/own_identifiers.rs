@@ -90,11 +90,13 @@ impl<'a> Writes<'a> {
     }
 
     /// Returns `identifiers` with those in the messages that the sides' rows do not have in production's form, if
-    /// there are any, and names them in `write`. The control has reproduced production.
+    /// there are any, and names them in `write`. Unless the control `is_reproduced`, its value may be another row's,
+    /// so only those count that the sides have drawn.
     pub fn learn_own_identifiers(
         self,
         identifiers: &SessionIdentifiers,
         write: &mut OwnWrite,
+        is_reproduced: bool,
     ) -> Option<SessionIdentifiers> {
         if has_equal_responses(self.round) {
             return None;
@@ -102,10 +104,14 @@ impl<'a> Writes<'a> {
         let stored_values = self.list_stored_values(&write.rows);
         let known = HashSet::from_iter(identifiers.messages.list_values(Side::Control));
         let mut learned = self.comparator.extend_identifiers(identifiers.clone(), self.round);
+        let drawn =
+            learned.messages.list_unique_values().filter(|it| !is_reproduced && it[1] != it[2]);
+        let drawn = HashSet::from_iter(drawn.map(|it| it[1].to_owned()));
         learned.messages.retain_mappings(|identifier, control| {
             let is_known = known.contains(&(identifier, control));
             let is_new = !is_known
                 && !identifier.is_empty()
+                && (is_reproduced || drawn.contains(control))
                 && !stored_values.iter().any(|value| contains_identifier(value, identifier));
             write.tokens.extend(is_new.then(|| identifier.to_owned()));
             is_new || is_known

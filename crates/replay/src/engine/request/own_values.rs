@@ -418,11 +418,11 @@ impl RequestReplay<'_> {
         let write = self.engine.production.read_history(|history| {
             let writes = Writes { comparator, history, round, effects, counterparts };
             let mut write = writes.find_own_write();
-            if *distance == 0 && matches!(effects, EffectSelection::All) {
+            if matches!(effects, EffectSelection::All) {
                 // The request's own copy has recorded which of them it has used.
                 let is_complete = self.value_source == ValueSource::Sides;
                 let known = if is_complete { &self.identifiers } else { &session.identifiers };
-                let learned = writes.learn_own_identifiers(known, &mut write);
+                let learned = writes.learn_own_identifiers(known, &mut write, *distance == 0);
                 if let Some(learned) =
                     learned.or_else(|| write.mappings.first().map(|_| known.clone()))
                 {
