@@ -49,6 +49,17 @@ A difference of a write that the rounds clear as chance used to stay in the cand
 
 It misses a wrong order if the read also returns newer rows of that table, if a write depends on the order, or if the key is `GENERATED ALWAYS`.
 
+## django-oscar
+
+It ran against itself with its database sessions, the drafted session key and no `ignore` rule, on four shared cores. No verdict was false.
+
+| Requests | Matches | The rest |
+|---|---|---|
+| 192 | 128 | Every session lost its row at the shipping address. The cause is unknown, and it did not recur in the runs below. |
+| 24, 96 | 18, 71 | The policy tokenized the country, so the preview differed in one field. Its CSRF token was then not learned ([FORM-1](bugs/form-1-token-of-inconclusive-page.md)), and the order failed. |
+
+A request that the control cannot reproduce leaves production's tokenized value in a row that production has written. A session with a signed row is inconclusive from then on.
+
 ## A login before the capture (B5)
 
 The request has the token of `x`, and the row the token of `hash(x)`. The service computes the hash of the first, which has no relation to the second. Only an agent sees `x`, so the fix needs a masking action for digests.
