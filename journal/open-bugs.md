@@ -20,7 +20,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| ENGINE-3 | A background thread that dies, such as an outbox worker, passes the gate although it sends nothing more. `remove_unrepeated_effects` (`replay/src/engine/jobs.rs`) drops a job's one-sided effects without counting them. | `engine/dead_queue_worker_passes_gate.py` |
+| ENGINE-3, in part | A job that stops in the candidate passes the gate if fewer than three later executions have work for it. Fewer absences cannot be told from another phase ([the design](stopped-jobs.md)). |  |
 | ENGINE-10 | A candidate that stores a random value in place of the client's, such as an idempotency key, can match. After 1,024 draws, `is_known_as_random` (`diff/src/profile/invariants.rs`) accepts any value of the field. | `engine/ignored_idempotency_key_matches.py` |
 | ENGINE-11 | A candidate that replaces a stored choice with a random one can match. `is_conforming` (`diff/src/profile/noise.rs`) admits a learned set also for a request whose control is constant. | `engine/ignored_stored_choice_matches.py` |
 | ENGINE-7 | An intermittent wrong value matches if its text also has a random code. `list_unexplained` (`diff/src/decision.rs`) excuses a whole field for one noisy term. | `engine/leak_beside_random_code_matches.py` |
@@ -28,8 +28,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ENGINE-15 | A wrong value from the process's memory matches if another writer commits during the request. `search_state` (`replay/src/engine/request.rs`) discards the serving pair's execution. | `engine/retried_request_hides_leak.py` |
 | ENGINE-14 | A job's wrong value matches if a route has noise in the same field. `record_variation` (`diff/src/profile/mod.rs`) shares each route's noise with jobs. | `engine/noise_of_route_excuses_wrong_job.py` |
 | ENGINE-13 | A Redis cache that serves another session's value to a few requests makes them `state`, and the gate passes. `check_unequal_keys` (`replay/src/engine/request/shared_keys.rs`) turns the difference into an inconclusive verdict. | `engine/stale_redis_cache_passes_gate.py` |
-| LOAD-9 | Mismatches become `nondeterministic` if the request uses a Redis key with about 100 writes/s. `SideLog::add_version` (`replay/src/engine/keys/mod.rs`) keeps 32 versions, and evicts the one that the confirmation needs. | `load/hot_redis_key_hides_regression.py` |
-| RUNBOOK-9 | `run start --mismatches-of` reports an unfixed difference as `gone` if it needs another session's write. Replay the whole range. `fetch_selection` omits the writers' sessions, and `is_replayed` (`report/src/baseline.rs`) still counts the request. | `runbook/mismatches_of_reports_unfixed_bug_as_gone.py` |
+| OPERATOR-3, in part | A table that is renamed, written and renamed back loses those writes if a dropped table had the temporary name, or if the last transaction began before them. `check_renames` runs only for a new name, and compares transaction IDs. |  |
+| OPERATOR-5, in part | If a standby snapshot node takes over right after a restore of the controller, a generation's ID can be reused, and a live run stays on the former one. Only the host that cut a generation knows its ID. |  |
 | ADOPT-6 | A wrong value inside a compressed, encrypted or hashed column matches, and so do the session's reads of it. A noisy column is in no patch (`learn_own_identifiers`). | `adoption/wrong_value_in_compressed_row_matches.py` |
 | SQL-21 | The same holds for a value that `pgp_sym_encrypt` encrypts. `list_differing_columns` leaves noise out of the patch. |  |
 | ADOPT-8 | A cookie with a wrong signature matches, because the next request gets production's cookie. `create_storage_test` (`own_identifiers.rs`) takes the side's cookie for a stored identifier. | `adoption/cookie_with_wrong_signature_matches.py` |
@@ -87,7 +87,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | TRIAL-4, in part | The gate has no limit for latency that is only waiting. Statements are not counted on a private database, or after a timer that follows the response. An increase behind a response cache is not confirmed. |  |
 | TIMERS-6 | In part: a 5xx status that a reset of the clock can cause is cleared in a request that followed one, even if it has a second cause. New since 19d0f66c. | None for this remainder |
 | TIMERS-1 | In part: `remove_surplus_job_runs` compares the rows of a start's write with a job's, but not the values or Redis keys. New since 19d0f66c. | None for this remainder |
-| TIMERS-2 | A missing `ROLLBACK` passes the gate if the service's pool closes idle connections within 30 s. `check_open_write` runs 30 s of timers, and takes the disconnect for the transaction's end. | `timers/idle_timeout_hides_missing_rollback.py` |
+| TIMERS-2, in part | A missing `ROLLBACK` passes the gate if the pool closes idle connections, and a job of the service also ends its transactions by disconnecting. Nothing says whose connection was closed. |  |
 
 ## Sensitive values
 
@@ -113,7 +113,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | PUBLIC-12, in part | A verdict can show a value of `environment` with under 8 characters, or a secret from a mount. Only longer values of `environment` are replaced. |  |
 | ADOPT-9, in part | A draft keeps the slugs of a table that looks like a catalog, if all sampled names are dictionary words. They are listed in a decision. Such a table cannot be told from a catalog. |  |
 | LIMIT-10 | Somebody with a test file who guesses a word that the control printed can recognize its token. A test must find the tokens without the key ([the options](draft-evidence.md)). |  |
-| REDRAFT-7 | A secret in the path of a URL in `environment`, as of a webhook, is in verdicts and reports. `list_parts` omits a URL's path. | `public/environment_url_secret_in_report.py` |
+| OPERATOR-7, in part | If a snapshot node restarts while a policy without a generation is replaced, that policy's part of the change log stays until the preceding generation expires. The scheduler has the start of that part only in memory. |  |
 | REDRAFT-5 | In part, by reading: a kept `hstore` ignores a wildcard rule for its fields, since `has_field_rule` looks only for named keys. | None for this remainder |
 
 ## Effects on production
@@ -140,6 +140,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ADOPT-2 | A session loses a signed row that it wrote, so every logged-in request with Django's database sessions is inconclusive. Put that table in `empty_tables`. `list_random_columns` (`own_identifiers.rs`) leaves it out of the patch, and production's tokenized row replaces it. | `adoption/signed_session_row_is_lost.py` |
 | ADOPT-11 | A session that logs in and gets an undeclared cookie of the form `ID.SIGNATURE` is not authenticated afterwards. Inferred: `learn_own_identifiers` combines production's ID with the side's signature. |  |
 | DEFERRED-1 | If another session's late row changes what an `INSERT` writes to an added column, the session's requests that ran meanwhile have seen the first execution's values. That route's writes wait from then on. The session continues before its verdict's check of shared rows, and its later requests are not executed again ([the design](waits.md)). |  |
+| PROMISE-1, in part | Two partitions' updates of one added column can lose one of them, if the new value depends on the old one and is no integer counter. Later reads are then false mismatches. Read from the code: `check_further_rows` cannot replace an update's difference. |  |
 | LOAD-8, in part | A session with a request whose differences exceed 32 MiB is `state` after it has moved. Such differences are not logged. |  |
 | LIMIT-7 | A session is `state` after 4,096 patched rows or a `TRUNCATE`, and a large object lasts for one execution. A patch is bounded, and holds only rows. |  |
 | LIMIT-8 | A failover, or the division of a live run's partition, loses the shared values that are older than 15 minutes. A new partition imports only that much of the log's differences. |  |
@@ -182,7 +183,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | FAULT-14 | A read of a value whose writer's copy was dropped can be a mismatch. `may_lack_value` (`replay/src/engine/request/unknown_rows.rs`) does not consider gaps. | `faults/dropped_copy_blames_candidate.py` |
 | ENGINE-2 | A candidate that merges two `SELECT` statements can mismatch if another writer commits between the control's two. `build_input` (`replay/src/engine/request.rs`) splits the candidate's view at the control's count of statements. | `engine/split_view_blames_refactored_sql.py` |
 | LOAD-3, in part | A search for a state that ends at its 32 attempts can give a mismatch on the wrong state. The best attempt still decides a mismatch, though no longer a match. |  |
-| ENGINE-8 | A job that commits once for a batch instead of once for each row fails the gate as `unowned_rows`. `pair_timer_effects` (`replay/src/engine/timer_effects.rs`) pairs single transactions. | `engine/batched_job_fails_gate.py` |
 | SQL-12 | A branch's refusal, as of a temporary table, can open the service's circuit breaker, and another route then mismatches. `execute_with_fallback` (`replay/src/engine/fallback.rs`) keeps the process that got the error. | `sql/refusal_remains_in_serving_process.py` |
 | SQL-17 | `now()` after a procedure's `COMMIT`, and `pg_locks.objsubid` of an advisory lock, differ from PostgreSQL's. `set_transaction_time` (`branch/extension/clock.rs`) and `change_lock` (`branch/extension/advisory_locks.rs`). | `sql/procedure_clock_and_lock_tag_differ.py` |
 | PROTOCOL-7, in part | A difference that is caused by a wall clock that goes back or stands still is blamed, unless it is a 5xx status or a tie among one table's rows. Only those two are repeated on a forward-only or running clock. |  |
@@ -202,7 +202,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | XID-1 | `xmin` in a response, or `txid_current()` in an update or a response, differs between the sides. Only an inserted transaction ID is mapped. | `database/transaction_id_in_response_is_blamed.py` |
 | F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. It did not reproduce: a response with 4,096 such choices was inconclusive in three runs. With 16,384, one run did not finish in 240 s. |  |
 | TIMERS-7 | A faster candidate is a mismatch if a later request returns a time that it has kept in memory. `get_time_tolerance` allows only for that request's own waits. New since 19d0f66c for requests with calls. | `timers/remembered_time_blames_faster_candidate.py` |
-| REDRAFT-6 | An `accept` rule with a `kind` stops matching if the field's name contains a value of `environment`. `add_difference` replaces that value in the name too. New since 19d0f66c. | `public/environment_value_defeats_accept_rule.py` |
 
 ## Missing verdicts
 
@@ -245,7 +244,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | STANDBY-1 | A snapshot node that cannot reach production, or that has an old key, stays the active one. `status` names it, and the change log waits. Stop that node. Nothing hands the epoch back. Read from the code. |  |
 | EMPTY-1 | If production drops a table that `empty_tables` names, no generation is cut until the setting is corrected. An unknown name there is an error. Read from the code. |  |
 | FLEET-4 | A run with a database does not scale to 96 partitions: the fleet's checkout reached 2,950 verdicts/s on 24 workers. Partitions of a live run are never merged, and those of a saved range are never divided. Verdicts wait for the slowest partition, and each partition reads every commit's attachments ([the measurements](where-time-goes-fleet.md)). |  |
-| HELD-1 | One of three replays of `checkout` committed nothing in its last 10 s, with 98% of the requests executed. Verdicts waited in `wait_held_verdict`, and 9,577 requests were repeated for their sessions. Whether it would have ended is unknown. New since 19d0f66c. | None |
+| HELD-1, unverified | One of three replays of the example checkout once committed nothing for 10 s. Its likely cause, a long session that the cost gate repeated, is bounded now, but the stall was never reproduced. An increase of CPU time that needs over 256 earlier requests in memory is no longer confirmed. |  |
 | CORE-3, in part | With `tier_after` below `idle_timeout`, only the object store knows whether a session is new, so a live run waits while it is down. | `log/store_outage_stalls_live_run.py` |
 | APPS-1, in part | Celery's heartbeat no longer stalls a run. But it, or another periodic write of the worker, can land in a request on one side or with another load average. That made 2 of 368 pretix requests `not_reproduced`, which fails its own gate. |  |
 | APPS-2, in part | A repeated session uses each earlier request's first view, not its accepted one. If a service has cached a wrong key from that, each attempt of a later search can restart a pair. `rule_out_stale_session` works on Vendure, but has no test. |  |
@@ -286,8 +285,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | C2, in part | The requests of a host that is destroyed after a cut are only estimated, and not at all if it fell silent over an hour before the run. | `a_run_counts_a_host_that_has_been_cut_off_for_hours` |
 | C3, in part | The tee has only counters, so a drop's time is an interval that can overlap two runs. | `a_drop_counts_in_only_one_of_two_adjacent_runs` |
 | C4 | One run of `benches/node_count` had 10,799 matches of 10,800. The cause is unknown. |  |
-| REDRAFT-8 | `policy check` reports false errors for an `INHERITS` child's foreign key and `keep_sensitive`. `check_foreign_keys` and `is_column_reviewed` do not use `find_rule_table`. | `public/inherited_rules_fail_policy_check.py` |
-| UP-1 | A second `up` for a running cluster prints `Ready`, and restarts its failing nodes forever. The first cluster's healthy status ends the start before `watch_during` has seen a second exit. New since 19d0f66c. | `gateway/second_up_is_ready_without_nodes.py` |
 
 ## Weak tests
 
