@@ -58,7 +58,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ENGINE-1, in part | A transaction that only the candidate leaves open fails the gate, but its request is `unverified_rows` instead of a mismatch. Inferred: uncommitted rows are not read. |  |
 | LIMIT-3 | An execution lacks the Redis writes of an earlier request that is still queued behind its own session. Inferred: keys are shared in the order of execution. |  |
 | LIMIT-4 | SMTP credentials and the parameters of `MAIL` and `RCPT` are not compared. Inferred: the sink does not record them. |  |
-| CLOCKED-9, in part | A rare wrong value in an added column can match if only a range, a join or a sum selects its row, and its table has over 16 shared rows. Only a sample of matches gets the newest 1,024. |  |
+| CLOCKED-9, in part | A rare wrong value in an added column can match if only a range, a join or a sum selects its row, and either 1,024 newer shared rows precede that read, or no sampled request of the route has read such a row yet. |  |
 | SERIAL-2 | A reference to the wrong new row matches if only some rounds have it, because the control varies in that field with the sequence. | `an_intermittent_wrong_reference_to_a_sequences_keys_does_not_match` |
 | TIMELINE-1, in part | Exact and whole windows (`replay/src/engine/timeline.rs`) move the monotonic clock ahead of the captures and empty a short-lived cache, so a regression that needs one shows only between them. `shadowtee test` and `shadowtee replay` use only exact windows. |  |
 | TIMELINE-2, in part | A late write that both sides make and production did not is found only for a row that the request refers to. |  |
@@ -142,7 +142,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | DEFERRED-1 | If another session's late row changes what an `INSERT` writes to an added column, the session's requests that ran meanwhile have seen the first execution's values. That route's writes wait from then on. The session continues before its verdict's check of shared rows, and its later requests are not executed again ([the design](waits.md)). |  |
 | PROMISE-1, in part | Two partitions' updates of one added column can lose one of them, if the new value depends on the old one and is no integer counter. Later reads are then false mismatches. Read from the code: `check_further_rows` cannot replace an update's difference. |  |
 | LOAD-8, in part | A session with a request whose differences exceed 32 MiB is `state` after it has moved. Such differences are not logged. |  |
-| LIMIT-7 | A session is `state` after 4,096 patched rows or a `TRUNCATE`, and a large object lasts for one execution. A patch is bounded, and holds only rows. |  |
+| LIMIT-7, in part | A session is `state` after a patch of 128 MiB, a large object above 16 MiB, or a `TRUNCATE` of more than 16 MiB of rows that the change log does not have for both sides. Nothing bounds the memory of all sessions' patches together. |  |
 | LIMIT-8 | A failover, or the division of a live run's partition, loses the shared values that are older than 15 minutes. A new partition imports only that much of the log's differences. |  |
 | LIMIT-9 | An intact session that begins within `idle_timeout` after a purged range is dropped as `overlay_lost`. Nothing shows that it had no earlier request. |  |
 | REPEAT-1, in part | Once a repeated session has needed the rows of its requests older than 15 s, because the service remembers their keys, all of the partition's repeated sessions have such rows twice. A candidate that alone counts them can then get a mismatch. |  |
@@ -164,37 +164,31 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ENGINE-4 | A write that production's own version makes for a random 1% of requests is `not_reproduced`. `decide_after_clean_round` (`diff/src/decision.rs`) draws the control only about 15 times. | `engine/sampled_write_fails_own_version.py` |
 | PROTOCOL-13 | Redis keys with a random prefix make production's own version fail the gate. Declare those keys in the policy. `derive_template` keeps the text before `_` as a constant. | `protocols/redis_random_key_fails_own_version.py` |
 | TOKEN-2 | A periodic Redis cleanup that finds nothing made 3 of 60 requests `not_reproduced` in one run. Unknown. It had been fixed, and came back with the branch engine. | `stores/redis_idle_cleanup_fails_own_version.py`, which fails now and then and is not listed |
-| SQL-3 | The rows of a history or counter trigger that a migration adds appear twice in later reads. The applier fires the trigger, and `list_differences` also patches its rows. | `sql/added_trigger_is_applied_twice.py` |
-| SQL-4 | With an added deferred trigger, earlier states show later commits' effects. In `execute_subtransactions` (`database/src/writer/executor.rs`), it fires under the whole batch's transaction ID. | `sql/deferred_trigger_corrupts_states.py` |
-| SQL-15 | An added `ON DELETE CASCADE` or `DEFAULT now()` does not apply correctly to other writers' changes. The applier has the replica role and its own clock (`session.sql`). | `sql/applier_ignores_added_cascade_and_clock.py` |
-| SQL-20 | Two sessions draw the same value for an added unique column with a sequence. `record_differences` (`replay/src/engine/request/session_rows.rs`) shares a sequence's offset only for primary keys. | `sql/sessions_draw_equal_sequence_values.py` |
-| SQL-8 | A value in an added column is lost if its row has no primary key, or if that key changes. `identify_row` (`replay/src/engine/patch.rs`) keeps the row's former identity. | `sql/added_column_is_lost_with_row_identity.py` |
-| SQL-16 | A session loses its value of an added `GENERATED ALWAYS` identity column, and a swap in an added unique column gives `state`. `is_assignable` and `apply_patch` (`database/src/writer/patch.rs`) cannot write either. | `sql/patch_omits_identity_and_unique_swap.py` |
+| SQL-3, in part | The rows of an added trigger can appear twice for a write that was made while the change log had stopped. |  |
+| SQL-15, in part | In a private database, an added default or trigger sees the sandbox's clock for production's changes, and not the time of their commit. |  |
+| SQL-20, in part | Two partitions can draw the same value for shared rows if one request draws more than 256 from a sequence, or if their slot ranges differ much in size. |  |
+| SQL-8, in part | In a table without a primary key, the former version of a row with a value in an added column returns after a writer that is not replayed has changed it. | `sql/keyless_patched_row_is_inserted_again.py` |
 | FAULT-10 | If a migration draws random keys, a session's patch refers to other keys after a restart or on another worker. Inferred: each state server runs the migration itself, and `restore_session` applies the patch unchanged. | `faults/restart_redraws_migrated_keys.py` |
-| SQL-2 | An accepted extra insert before the usual one replaces production's row in later reads. `translate_row` leaves production's key on the extra row. | `sql/extra_row_replaces_production_row.py` |
-| ENGINE-19 | An integer column that is an enum gets a value that nobody wrote, if the candidate's value differs and production changes it later. `compute_increment` (`replay/src/engine/patch/row.rs`) treats every integer as a counter. | `engine/integer_enum_is_patched_as_counter.py` |
-| FAULT-2 | A retry after production's own 500 can be a mismatch. `record_differences` keeps half of the failed request's transaction. | `faults/retry_after_production_failure_mismatches.py` |
 | FAULT-6 | Old writes can be applied in the wrong order, after a worker's restart or in an idle partition. `find_position` (`replay/src/engine/differences.rs`) reverses them. | `faults/restored_patch_reorders_writes.py` |
 | FAULT-9 | After a worker's restart, a repeated request can see its own write. `create_for_repetition` (`replay/src/engine/session.rs`) keeps the whole patch. | `faults/repeated_request_sees_its_own_write.py` |
 | FAULT-11 | After a lost slot, a session that moves to the new generation reverts a shared value. In `restore_differences`, the session that moves last wins. | `faults/moved_session_reverts_shared_value.py` |
 | FAULT-5 | After a lost slot, a session has a row twice that the migration has backfilled. `restore_session` adds the session's row beside the backfilled one. | `faults/moved_session_has_backfilled_row_twice.py` |
 | FAULT-12 | Without a change log, or after its end, other sessions see an update without its added columns. `share_updates` (`replay/src/engine/request/session_rows.rs`) omits those columns. | `faults/ended_log_shares_half_of_update.py` |
 | FAULT-7 | After the change log has stalled for over `max_lag`, deleted rows stay hidden, and identical code can mismatch. Nothing removes the rows of `share_updates` when the log resumes. | `faults/stall_leaves_deleted_rows_hidden.py` |
-| FAULT-14 | A read of a value whose writer's copy was dropped can be a mismatch. `may_lack_value` (`replay/src/engine/request/unknown_rows.rs`) does not consider gaps. | `faults/dropped_copy_blames_candidate.py` |
+| FAULT-14, in part | A read of an added table can be a mismatch if the copy of another session's write was dropped. |  |
 | ENGINE-2 | A candidate that merges two `SELECT` statements can mismatch if another writer commits between the control's two. `build_input` (`replay/src/engine/request.rs`) splits the candidate's view at the control's count of statements. | `engine/split_view_blames_refactored_sql.py` |
 | LOAD-3, in part | A search for a state that ends at its 32 attempts can give a mismatch on the wrong state. The best attempt still decides a mismatch, though no longer a match. |  |
 | SQL-12 | A branch's refusal, as of a temporary table, can open the service's circuit breaker, and another route then mismatches. `execute_with_fallback` (`replay/src/engine/fallback.rs`) keeps the process that got the error. | `sql/refusal_remains_in_serving_process.py` |
-| SQL-17 | `now()` after a procedure's `COMMIT`, and `pg_locks.objsubid` of an advisory lock, differ from PostgreSQL's. `set_transaction_time` (`branch/extension/clock.rs`) and `change_lock` (`branch/extension/advisory_locks.rs`). | `sql/procedure_clock_and_lock_tag_differ.py` |
+| SQL-17, in part | A PL/pgSQL assignment of `CURRENT_TIMESTAMP` that directly follows a procedure's `COMMIT` gets the real time. |  |
 | PROTOCOL-7, in part | A difference that is caused by a wall clock that goes back or stands still is blamed, unless it is a 5xx status or a tie among one table's rows. Only those two are repeated on a forward-only or running clock. |  |
 | LIMIT-5 | `GETDEL` or `GETEX` in place of a deletion or renewal that depends on a read is a mismatch. A command that finds nothing is a write, and the conditional one is never sent. |  |
 | LIMIT-6 | A stored or sent duration that a new lock lengthens is reported as a race. Inferred: the race check compares it like any other value. |  |
 | REVIEW-13 | A value in the candidate's memory that another session's request invalidates made 48 of 50 reads `not_reproduced`. Overlapping requests commit in another order than they respond, and the search for a state fills the caches of spare pairs ([the clock](capture-clock.md#order)). | `concurrency/added_cache_fails_gate_under_concurrency.py` |
 | ORDERS-1, unverified | One of 19,790 verdicts in three runs of the `orders` benchmark was a false mismatch, in the queue position of `GET /restaurants/{id}/menu`. Its cause was LOAD-3, which is fixed in part. It has not been checked again with 200,000 verdicts. |  |
 | CORE-1 | Without a change log, a candidate that skips an insert because its process remembers another session's row fails on that session's branch. All 30 requests were `not_reproduced`. The script passed with the two-stage engine. | `replay/other_sessions_cache_is_mismatch.py` |
-| TIMELINE-8, in part | A sum of an added column over rows whose writer was not copied or was evicted (above 32,768 rows) can be a mismatch, and so can a counter there that two partitions change at once. A keyed read of such a row is `not_reproduced`. | `replay/sum_over_uncopied_writer_is_mismatch.py` |
+| TIMELINE-8, in part | A sum of an added column can be a mismatch if a row was evicted (above 32,768 rows), or if its writer was not copied and precedes the retained states. |  |
 | PATCH-1, in part | A request that uses the table of a refused change runs on the snapshot, so its reads of other sessions' later inserts get no conclusive verdict. A required column is still refused if it has a domain, or is a date or UUID that never had a default. |  |
 | CLOCKED-5, in part | A read can lack its route's first late write if production made that sooner than the serving pair's timer fires. That showed in 1 of 7 runs that tried to cause it, as one `not_reproduced` read, so it has no script ([the clock](capture-clock.md#late-writes-in-a-sessions-patch)). |  |
-| CLOCKED-6, in part | `export` does not add the sessions that wrote an added column or table. A correct read of it is `not_reproduced` in `shadowtee test`, which then fails. |  |
 | SAMPLE-1 | A list of random rows was `not_reproduced` in 2 of 180 simulated requests, when the sides differed in another field in each round. Many such requests are `nondeterministic`. |  |
 | REVIEW-14, in part | A duration that covers only a part of the sides' difference in speed, or that is constant and changes by less than 10 ms, needs a `generated` rule. |  |
 | ISSUER-4, RESTORE-4, in part | Calls to a stub that the candidate batches or samples are a mismatch unless the stub has `telemetry = true`, which their scripts now set. |  |
@@ -221,7 +215,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | WEB-10, in part | An example shows a token tokenized again if only the snapshot or another request has it. | `an_example_shows_the_token_that_only_the_snapshot_has` |
 | ENDURANCE-2, in part | Dropping partitions with over 100,000 rows ends the change log until the next generation. Renames, rewrites, changed functions, views and enums, dropped constraints, new roles and the truncation of one partition reload that server. |  |
 | SQL-19 | A multi-row insert with `ON CONFLICT DO NOTHING RETURNING` that skips a sequence value is `state`. Partly inferred: `list_generated_keys` (`replay/src/engine/commits.rs`) omits skipped values. | `sql/skipped_sequence_value_is_inconclusive.py` |
-| SQL-18 | A write of bytes that are not UTF-8 to an `SQL_ASCII` database restarts its partition until the request is dropped. `write_string` (`branch/extension/report.rs`) raises an error. | `sql/latin1_write_restarts_partition.py` |
 | SQL-7 = ENGINE-18, in part | A request whose rows tie only on the frozen clock of the database or the service is `clock`, and no match. The running clock only shows that the difference needs the frozen one. |  |
 | REPORTED-2 | A JSON-RPC client that numbers its calls in each process, and checks the number in the answer, gets no verdict. The recorded answer has production's number. |  |
 | REPORTED-4 | Half of the responses that echo a tokenized gRPC `float` differ from production, and are inconclusive. The token has more digits than a `float` holds. |  |
@@ -347,7 +340,7 @@ Testers (models) saw these once or read them from the code. No script reproduces
 - Once, the unchanged `delivery` candidate failed its gate in the short accuracy test, and once production answered 403 to a checkout of `pantry`. Neither is diagnosed.
 - An old disk, a lagging replica and a slow one may together seal a change log short. `ImageCache` keeps the path of a lost disk.
 - Reads by a Relay ID or a UUID's prefix were inconclusive. A wrong fee for a randomly chosen zone matched 14 of 14 times.
-- A schema with `:` in its name gets no patch. A migration from `timestamp` to `timestamptz` makes each write of a fixed time a mismatch. A reserved key can overflow a candidate's `varchar(12)`.
+- A migration from `timestamp` to `timestamptz` makes each write of a fixed time a mismatch. A reserved key can overflow a candidate's `varchar(12)`.
 - A restarted worker applies the change log from its generation on, which took 25 s after 3 million rows. A session that was shed appears to resume after a failover, without its dropped requests.
 - A service with KafkaJS 2.2.4, which has a permanent timer of 1 ms, made no progress for 136 s.
 - A name has other tokens in NFD than in NFC. Some IPv6 tokens have a leading zero, which `inet` removes.
