@@ -35,9 +35,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ADOPT-8 | A cookie with a wrong signature matches, because the next request gets production's cookie. `create_storage_test` (`own_identifiers.rs`) takes the side's cookie for a stored identifier. | `adoption/cookie_with_wrong_signature_matches.py` |
 | SQL-13 | Rows that are inserted in the wrong order match, and so does a read with `ORDER BY id`. `map_keys` (`diff/src/channel/rows/mod.rs`) pairs serial keys in any order, so no patch results. | `sql/reversed_inserts_match.py` |
 | FAULT-18 | Of two overlapping inserts, one can run on the other's state, so its wrong write matches and its session does not see it. Inferred: `StateSearch::new` (`replay/src/engine/search.rs`) assigns both the same commit. | `faults/overlapping_inserts_share_one_commit.py` |
-| FAULT-4 | A new generation loses the candidate's values that other sessions wrote before it. That gives false matches and false mismatches. `start` (`replay/src/engine/difference_feed.rs`) imports nothing from before the generation. | `faults/new_generation_loses_shared_values.py` |
-| FAULT-16 | A session that moves to a generation without a change log, as after a new table without a key, loses its patch. `restore_session` (`replay/src/engine/restoration.rs`) reads the patch only with a change log. | `faults/copied_generation_loses_patch.py` |
-| FAULT-3 | A worker's restart after the change log has ended loses a session's patch. `restore_session` leaves `stored_from` unset, so `fetch_attachments` skips the earlier differences. | `faults/failover_after_log_end_loses_patch.py` |
 | LOAD-2, in part | A write that took over 14 s gets `state` right after its partition has moved, or above about 550 transactions/s. One that took over 5 minutes always does. States are kept for `request_timeout` only up to 8,192 transactions. |  |
 | LOAD-7, in part | A request with many transactions can run on a state that has one of its own commits, if that commit shares no rare value with it. A regression in that write then matches. The search finds a skipped commit only by a rare value. |  |
 | LOAD-1, in part | A transaction above 32 MiB, or above 1 MiB in a change log of an earlier release, is several states. Its request can run on a part of its own writes, and get a false verdict. Cut a generation after upgrading. The change log splits such a transaction into records. |  |
@@ -134,20 +131,16 @@ An empty cell means that no test shows what is open. Most causes were read from 
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| FAULT-1 | A write that is in flight when the change log ends can be lost or doubled. `wait_for_states` (`replay/src/engine/production.rs`) ignores whether the log has that commit. It has the symptom of HISTORY-1. | `faults/write_in_flight_at_log_end.py` |
-| FAULT-13 | A late write is lost if the change log ends during its call window. `wait_for_states` waits only for the response's time. | `faults/late_write_at_log_end_is_lost.py` |
-| FAULT-8 | A session sees a write twice if its worker restarts while the change log is stalled. `repeat` (`replay/src/engine/request/repetition.rs`) does not call `resume_following`. |  |
 | ADOPT-2 | A session loses a signed row that it wrote, so every logged-in request with Django's database sessions is inconclusive. Put that table in `empty_tables`. `list_random_columns` (`own_identifiers.rs`) leaves it out of the patch, and production's tokenized row replaces it. | `adoption/signed_session_row_is_lost.py` |
 | ADOPT-11 | A session that logs in and gets an undeclared cookie of the form `ID.SIGNATURE` is not authenticated afterwards. Inferred: `learn_own_identifiers` combines production's ID with the side's signature. |  |
 | DEFERRED-1 | If another session's late row changes what an `INSERT` writes to an added column, the session's requests that ran meanwhile have seen the first execution's values. That route's writes wait from then on. The session continues before its verdict's check of shared rows, and its later requests are not executed again ([the design](waits.md)). |  |
 | PROMISE-1, in part | Two partitions' updates of one added column can lose one of them, if the new value depends on the old one and is no integer counter. Later reads are then false mismatches. Read from the code: `check_further_rows` cannot replace an update's difference. |  |
-| LOAD-8, in part | A session with a request whose differences exceed 32 MiB is `state` after it has moved. Such differences are not logged. |  |
+| LOAD-8, in part | A session with a request whose compressed differences exceed 32 MiB is `state` after it has moved. Such differences are not logged. | `the_limit_applies_to_the_compressed_size_and_spares_the_shared_differences` shows the limit |
 | LIMIT-7, in part | A session is `state` after a patch of 128 MiB, a large object above 16 MiB, or a `TRUNCATE` of more than 16 MiB of rows that the change log does not have for both sides. Nothing bounds the memory of all sessions' patches together. |  |
-| LIMIT-8 | A failover, or the division of a live run's partition, loses the shared values that are older than 15 minutes. A new partition imports only that much of the log's differences. |  |
 | LIMIT-9 | An intact session that begins within `idle_timeout` after a purged range is dropped as `overlay_lost`. Nothing shows that it had no earlier request. |  |
-| REPEAT-1, in part | Once a repeated session has needed the rows of its requests older than 15 s, because the service remembers their keys, all of the partition's repeated sessions have such rows twice. A candidate that alone counts them can then get a mismatch. |  |
-| LOGEND-1 | A row with a serial key that a session inserts after the change log has ended has no known key in the next generation (`is_keyed` in `replay/src/engine/differences.rs`). The candidate's own values in it are lost, as are its later ones, and the rest of the session is `state`. In the promise check, a response with such a key was `state` too, which no script reproduces. | `failover/ended_change_log_loses_patch.py` |
-| HISTORY-1 | The full fault test with `--snapshot-method follow` (seed 1, 9743391d, 20 shared cores) had 350 violations of P4 among 836,985 verdicts. Both sides lacked a matched update of their session that was about 1 s old, or had the write of a dropped copy without production's later ones. None of the verdicts was wrong. FAULT-1 has the same symptom, and is the inferred cause. | The fault test |
+| REPEAT-1, in part | Once a repeated session has needed the rows of its requests older than 15 s, because the service remembers their keys, the partition's repeated sessions have an append to a text twice, and a row that only the candidate inserts. `undo_writes_of_production` (`replay/src/engine/request/references.rs`) takes back only inserts and numbers. |  |
+| LOGEND-1, in part, RECHECK-6 | A row that a session inserts after the change log has ended is looked up by its values at the insert. If several such rows with equal foreign keys have been updated since, none fits, and the rest of the session is `state`. `choose_row` (`replay/src/engine/restoration/resolver.rs`) ignores the session's own later updates. | `faults/session_is_inconclusive_after_reload.py` |
+| RESTORE-9 | The updates that sessions share without a change log are not logged, so both sides lack them after a failover. With a migration or a rule, an engine whose change log has ended, or that has none, reads all commits since then before its first request. |  |
 | B3 | Timestamps of two hosts are ordered only within their clock errors, which grow under overload. | `requests_of_two_hosts_are_ordered_despite_asymmetric_delays` |
 | B4, in part | A session with a rotated cookie has a gap after a sole gateway's restart, after more than 8 rotations behind several gateways, and if its login was not copied (`sample_ratio` below 1 samples each cookie separately). The UI's session page and `capture export --session` show one cookie's requests. |  |
 
@@ -168,13 +161,9 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | SQL-15, in part | In a private database, an added default or trigger sees the sandbox's clock for production's changes, and not the time of their commit. |  |
 | SQL-20, in part | Two partitions can draw the same value for shared rows if one request draws more than 256 from a sequence, or if their slot ranges differ much in size. |  |
 | SQL-8, in part | In a table without a primary key, the former version of a row with a value in an added column returns after a writer that is not replayed has changed it. | `sql/keyless_patched_row_is_inserted_again.py` |
-| FAULT-10 | If a migration draws random keys, a session's patch refers to other keys after a restart or on another worker. Inferred: each state server runs the migration itself, and `restore_session` applies the patch unchanged. | `faults/restart_redraws_migrated_keys.py` |
-| FAULT-6 | Old writes can be applied in the wrong order, after a worker's restart or in an idle partition. `find_position` (`replay/src/engine/differences.rs`) reverses them. | `faults/restored_patch_reorders_writes.py` |
-| FAULT-9 | After a worker's restart, a repeated request can see its own write. `create_for_repetition` (`replay/src/engine/session.rs`) keeps the whole patch. | `faults/repeated_request_sees_its_own_write.py` |
-| FAULT-11 | After a lost slot, a session that moves to the new generation reverts a shared value. In `restore_differences`, the session that moves last wins. | `faults/moved_session_reverts_shared_value.py` |
-| FAULT-5 | After a lost slot, a session has a row twice that the migration has backfilled. `restore_session` adds the session's row beside the backfilled one. | `faults/moved_session_has_backfilled_row_twice.py` |
-| FAULT-12 | Without a change log, or after its end, other sessions see an update without its added columns. `share_updates` (`replay/src/engine/request/session_rows.rs`) omits those columns. | `faults/ended_log_shares_half_of_update.py` |
-| FAULT-7 | After the change log has stalled for over `max_lag`, deleted rows stay hidden, and identical code can mismatch. Nothing removes the rows of `share_updates` when the log resumes. | `faults/stall_leaves_deleted_rows_hidden.py` |
+| FAULT-10, in part | If a migration draws random values that are neither UUIDs nor generated keys, a session's patch refers to other values after a restart or on another worker. `find_migrated_values` (`replay/src/engine/request/references.rs`) looks up only those types. |  |
+| FAULT-9, in part | A request that is repeated more than 15 s later sees an update that only the candidate made in it. Older differences are folded, and only its inserts are left out. |  |
+| FAULT-19 | Under load and faults, a request seemed to run on a state with its own commit twice in 3,832 verdicts: a false mismatch just before a crash of production's database, and a doubled increment that was `state`. The cause is unknown. |  |
 | FAULT-14, in part | A read of an added table can be a mismatch if the copy of another session's write was dropped. |  |
 | ENGINE-2 | A candidate that merges two `SELECT` statements can mismatch if another writer commits between the control's two. `build_input` (`replay/src/engine/request.rs`) splits the candidate's view at the control's count of statements. | `engine/split_view_blames_refactored_sql.py` |
 | LOAD-3, in part | A search for a state that ends at its 32 attempts can give a mismatch on the wrong state. The best attempt still decides a mismatch, though no longer a match. |  |
