@@ -140,6 +140,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | LIMIT-9 | An intact session that begins within `idle_timeout` after a purged range is dropped as `overlay_lost`. Nothing shows that it had no earlier request. |  |
 | REPEAT-1, in part | Once a repeated session has needed the rows of its requests older than 15 s, because the service remembers their keys, the partition's repeated sessions have an append to a text twice, and a row that only the candidate inserts. `undo_writes_of_production` (`replay/src/engine/request/references.rs`) takes back only inserts and numbers. |  |
 | LOGEND-1, in part, RECHECK-6 | A row that a session inserts after the change log has ended is looked up by its values at the insert. If several such rows with equal foreign keys have been updated since, none fits, and the rest of the session is `state`. `choose_row` (`replay/src/engine/restoration/resolver.rs`) ignores the session's own later updates. | `faults/session_is_inconclusive_after_reload.py` |
+| FAULT-20 | After production has failed a write with a 503, the session can read production's value in place of the candidate's in its next inserts. In the promise check with `executors_follower_and_primary.json` and the follower, 33 probes lacked 15 such values, all just after a kill of production's database. Inferred: the failed request claims its session's next commit (`claim_commits` in `replay/src/engine/request/state_search.rs`). | `check_own_writes` of that promise check |
 | MOVE-3 | The updates that sessions share without a change log are not logged, so both sides lack them after a failover. With a migration or a rule, an engine whose change log has ended, or that has none, reads all commits since then before its first request. |  |
 | B3 | Timestamps of two hosts are ordered only within their clock errors, which grow under overload. | `requests_of_two_hosts_are_ordered_despite_asymmetric_delays` |
 | B4, in part | A session with a rotated cookie has a gap after a sole gateway's restart, after more than 8 rotations behind several gateways, and if its login was not copied (`sample_ratio` below 1 samples each cookie separately). The UI's session page and `capture export --session` show one cookie's requests. |  |
