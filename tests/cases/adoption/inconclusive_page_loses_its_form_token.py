@@ -43,7 +43,7 @@ def create_order(request):
 
 
 def test_case(cluster):
-    for user_id in range(USER_COUNT):
+    for user_id in range(7100, 7100 + USER_COUNT):
         form = cluster.send_request("form", "GET", "/form", session=user_id).parse_json()
         cluster.send_request("order", "POST", "/orders", {"nonce": form["nonce"]}, session=user_id)
     exit_with_result({"match": USER_COUNT}, dict(cluster.replay_traffic("v1")["order"]))
