@@ -30,10 +30,9 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ENGINE-13 | A Redis cache that serves another session's value to a few requests makes them `state`, and the gate passes. `check_unequal_keys` (`replay/src/engine/request/shared_keys.rs`) turns the difference into an inconclusive verdict. | `engine/stale_redis_cache_passes_gate.py` |
 | OPERATOR-3, in part | A table that is renamed, written and renamed back loses those writes if a dropped table had the temporary name, or if the last transaction began before them. `check_renames` runs only for a new name, and compares transaction IDs. |  |
 | OPERATOR-5, in part | If a standby snapshot node takes over right after a restore of the controller, a generation's ID can be reused, and a live run stays on the former one. Only the host that cut a generation knows its ID. |  |
-| ADOPT-6 | A wrong value inside a compressed, encrypted or hashed column matches, and so do the session's reads of it. A noisy column is in no patch (`learn_own_identifiers`). | `adoption/wrong_value_in_compressed_row_matches.py` |
-| SQL-21 | The same holds for a value that `pgp_sym_encrypt` encrypts. `list_differing_columns` leaves noise out of the patch. |  |
-| ADOPT-8 | A cookie with a wrong signature matches, because the next request gets production's cookie. `create_storage_test` (`own_identifiers.rs`) takes the side's cookie for a stored identifier. | `adoption/cookie_with_wrong_signature_matches.py` |
-| SQL-13 | Rows that are inserted in the wrong order match, and so does a read with `ORDER BY id`. `map_keys` (`diff/src/channel/rows/mod.rs`) pairs serial keys in any order, so no patch results. | `sql/reversed_inserts_match.py` |
+| ADOPT-6, in part | A wrong value inside a random number, or a random value of under 8 bytes, is not read back. Nor is one in a session's rows before its newest 1,024 with own values. `find_own_column` (`own_rows.rs`) and `MAX_ROW_COUNT` (`own_identifiers.rs`). |  |
+| SQL-13, in part | Rows that are inserted in the wrong order match if their key is `GENERATED ALWAYS`, if the read also returns newer rows, or if only a write depends on the order. `try_key_order` (`request/own_values.rs`) gives only reads unused keys in each side's order. |  |
+| ADOPT-1, in part | A value that follows from a session's random cookie or Redis key is checked only for its format. Its first requests can be inconclusive. `find_drawn_fields` (`request/own_values.rs`) learns it only once the sides differ. |  |
 | FAULT-18 | Of two overlapping inserts, one can run on the other's state, so its wrong write matches and its session does not see it. Inferred: `StateSearch::new` (`replay/src/engine/search.rs`) assigns both the same commit. | `faults/overlapping_inserts_share_one_commit.py` |
 | LOAD-2, in part | A write that took over 14 s gets `state` right after its partition has moved, or above about 550 transactions/s. One that took over 5 minutes always does. States are kept for `request_timeout` only up to 8,192 transactions. |  |
 | LOAD-7, in part | A request with many transactions can run on a state that has one of its own commits, if that commit shares no rare value with it. A regression in that write then matches. The search finds a skipped commit only by a rare value. |  |
@@ -131,8 +130,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| ADOPT-2 | A session loses a signed row that it wrote, so every logged-in request with Django's database sessions is inconclusive. Put that table in `empty_tables`. `list_random_columns` (`own_identifiers.rs`) leaves it out of the patch, and production's tokenized row replaces it. | `adoption/signed_session_row_is_lost.py` |
-| ADOPT-11 | A session that logs in and gets an undeclared cookie of the form `ID.SIGNATURE` is not authenticated afterwards. Inferred: `learn_own_identifiers` combines production's ID with the side's signature. |  |
+| ADOPT-2, in part | After a write that the control cannot reproduce, a session reads production's masked version of its signed row, and is inconclusive from then on. Once, all 8 sessions of django-oscar lost that row at the shipping address, for an unknown reason. See [own values](own-values.md#django-oscar). |  |
 | DEFERRED-1 | If another session's late row changes what an `INSERT` writes to an added column, the session's requests that ran meanwhile have seen the first execution's values. That route's writes wait from then on. The session continues before its verdict's check of shared rows, and its later requests are not executed again ([the design](waits.md)). |  |
 | PROMISE-1, in part | Two partitions' updates of one added column can lose one of them, if the new value depends on the old one and is no integer counter. Later reads are then false mismatches. Read from the code: `check_further_rows` cannot replace an update's difference. |  |
 | LOAD-8, in part | A session with a request whose compressed differences exceed 32 MiB is `state` after it has moved. Such differences are not logged. | `the_limit_applies_to_the_compressed_size_and_spares_the_shared_differences` shows the limit |
@@ -149,12 +147,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| ADOPT-10 | A token such as `ID:SECRET`, with a stored key and a random part, is a mismatch of production's own version. Inferred: `describes` (`diff/src/profile/format.rs`) learns the whole token's format, and tests it on the part after the mapped key. | `adoption/token_with_stored_key_mismatches_own_version.py` |
-| ADOPT-1 | A digest of a random value from an earlier request, such as the session's cookie, is a mismatch of production's own version. Add an `ignore` rule. Inferred: a confirmation does not repeat the request that drew the value. | `adoption/digest_of_own_cookie_mismatches_own_version.py` |
 | ADOPT-7 | A candidate that newly checks a token's constant prefix is blamed, because masking has changed the prefix. Inferred: `decide_verdict` (`diff/src/decision.rs`) suspects masking only if the control deviates. | `adoption/format_check_of_token_is_mismatch.py` |
-| ENGINE-12 | Later pages mismatch if the candidate has another format of cursor, despite a `generated` rule. `learn_identifiers` (`diff/src/identifier/learn.rs`) maps a value only if the control differs from production. | `engine/generated_cursor_is_not_rewritten.py` |
-| ENGINE-20 | Another order of inserts is a mismatch if the response pads the keys with zeros. `is_mapped` (`diff/src/pair.rs`) knows one spelling of a key. | `engine/formatted_key_is_not_mapped.py` |
-| LOAD-5 | Another order of inserts is a mismatch above 16 parent rows. `Row::list_features` (`diff/src/channel/rows/similarity.rs`) hashes foreign keys before they are mapped. | `load/reordered_inserts_mismatch_above_16_rows.py` |
 | ENGINE-4 | A write that production's own version makes for a random 1% of requests is `not_reproduced`. `decide_after_clean_round` (`diff/src/decision.rs`) draws the control only about 15 times. | `engine/sampled_write_fails_own_version.py` |
 | PROTOCOL-13 | Redis keys with a random prefix make production's own version fail the gate. Declare those keys in the policy. `derive_template` keeps the text before `_` as a constant. | `protocols/redis_random_key_fails_own_version.py` |
 | TOKEN-2 | A periodic Redis cleanup that finds nothing made 3 of 60 requests `not_reproduced` in one run. Unknown. It had been fixed, and came back with the branch engine. | `stores/redis_idle_cleanup_fails_own_version.py`, which fails now and then and is not listed |
@@ -185,14 +178,13 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | REDIS-1 | A value that only the candidate caches in Redis is a mismatch once a request of another partition has invalidated it. | `stores/redis_invalidation_in_other_partition.py` |
 | XID-1 | `xmin` in a response, or `txid_current()` in an update or a response, differs between the sides. Only an inserted transaction ID is mapped. | `database/transaction_id_in_response_is_blamed.py` |
 | F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. It did not reproduce: a response with 4,096 such choices was inconclusive in three runs. With 16,384, one run did not finish in 240 s. |  |
-| TIMERS-7 | A faster candidate is a mismatch if a later request returns a time that it has kept in memory. `get_time_tolerance` allows only for that request's own waits. New since 19d0f66c for requests with calls. | `timers/remembered_time_blames_faster_candidate.py` |
 
 ## Missing verdicts
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | B7 | Without a change log, nothing supplies a dropped copy's rows, so the rest of its session is `session_gap`. | `replay/known_b7_h1_session_gaps.py` |
-| B5, in part | A masked session token has another hash, which is repaired only if the login is among the session's captures. No masking action covers digests. |  |
+| B5, in part | A masked session token has another hash, which is repaired only if the login is among the session's captures. No masking action covers digests. | `verdicts/hashed_token_of_earlier_login_is_inconclusive.py` |
 | B12 | No state reproduces a request with another's commit between its transactions. File times stay real. | `verdicts/commit_between_transactions_is_inconclusive.py` |
 | POLL-1 | An executor has one request in flight, so a long poll that only another request can end, through the process's memory, is `control_failed`. | `long_polls_that_only_another_request_ends_match` |
 | DRAFT-2 | An HTML page that mixes kept values with tokens is `masking` under a draft, as is pretix's shop page. The trial of `setup` cannot repair a request that is not repeatable, and is skipped above 1 GiB. |  |
@@ -338,7 +330,7 @@ Testers (models) saw these once or read them from the code. No script reproduces
 - Once each under load, with the two-stage engine: 4 wrong requests matched in `verdicts/shadow_serial_taken_for_unix_time.py`, and one rating of the unchanged candidate was a mismatch in the short accuracy test.
   Neither is diagnosed.
 - `background/rare_job_fails_own_version.py` had 1 `not_reproduced` verdict of 150 at fcf60804, because a job's UUID was taken as the request's.
-- `tests/accuracy/run.py --services pantry --runs later-unchanged --seconds 4 --rate 25` had 148 correct verdicts of 293 at 404d6d23. After a signup, the control answered 401 to the rest of the session. It is not diagnosed.
+- `tests/accuracy/run.py --services pantry --runs later-unchanged --seconds 4 --rate 25` had 148 correct verdicts of 293 at 404d6d23. After a signup, the control answered 401 to the rest of the session. One later run had 293. A possible cause is gone: one failed attempt discarded a session's own hash of its token for good.
 - In one short fault test, 2 of 5,861 reads ran on the state after their session's next write, and were inconclusive. The likely cause, in `find_value_sources`, is fixed and has a unit test, but the failure recurred
   neither before nor after that fix.
 - One start of a state server failed its self-test with "connection closed", under load, in `changes_are_spelled_and_annotated_as_a_change_streams_are`. That test then passed
