@@ -33,10 +33,10 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ADOPT-6, in part | A wrong value inside a random number, or a random value of under 8 bytes, is not read back. Nor is one in a session's rows before its newest 1,024 with own values. `find_own_column` (`own_rows.rs`) and `MAX_ROW_COUNT` (`own_identifiers.rs`). |  |
 | SQL-13, in part | Rows that are inserted in the wrong order match if their key is `GENERATED ALWAYS`, if the read also returns newer rows, or if only a write depends on the order. `try_key_order` (`request/own_values.rs`) gives only reads unused keys in each side's order. |  |
 | ADOPT-1, in part | A value that follows from a session's random cookie or Redis key is checked only for its format. Its first requests can be inconclusive. `find_drawn_fields` (`request/own_values.rs`) learns it only once the sides differ. |  |
-| FAULT-18 | Of two overlapping inserts, one can run on the other's state, so its wrong write matches and its session does not see it. Inferred: `StateSearch::new` (`replay/src/engine/search.rs`) assigns both the same commit. | `faults/overlapping_inserts_share_one_commit.py` |
-| LOAD-2, in part | A write that took over 14 s gets `state` right after its partition has moved, or above about 550 transactions/s. One that took over 5 minutes always does. States are kept for `request_timeout` only up to 8,192 transactions. |  |
-| LOAD-7, in part | A request with many transactions can run on a state that has one of its own commits, if that commit shares no rare value with it. A regression in that write then matches. The search finds a skipped commit only by a rare value. |  |
-| LOAD-1, in part | A transaction above 32 MiB, or above 1 MiB in a change log of an earlier release, is several states. Its request can run on a part of its own writes, and get a false verdict. Cut a generation after upgrading. The change log splits such a transaction into records. |  |
+| FAULT-18, in part | If a session moves to another worker between two equal, overlapping inserts, both can take one commit. The session then reads production's value in one row. Claims are not stored (`replay/src/engine/search/claims.rs`). |  |
+| LOAD-2, in part | Above about 550 transactions/s, a partition's first writes that took over 14 s get `state`. One that took over 5 minutes always does. States are kept for `request_timeout` only up to 8,192 transactions. |  |
+| LOAD-7, in part | A rare path can run on a state that has its own first commit, if that only deletes rows or changes their indexed values, shares no rare value with the request, and does so in a busy table. A regression in that write then matches. That doubt has a backoff (`replay/src/engine/search/doubts.rs`). |  |
+| LOAD-1, in part | A transaction above 1 MiB in a change log of an earlier release is several states if masking has shrunk its parts below 64 KiB. Its request can then get a false verdict. Cut a generation after upgrading. No record marks a part. |  |
 | RUNBOOK-2, in part | If production drops a unique index or a unique column, or a required column of an empty table whose type has no placeholder, requests can use that table's snapshot until the next generation. The earlier generation keeps the constraint and refuses the change, so the table is stale. |  |
 | RUNBOOK-7, in part | A table that one transaction creates, fills, drops and creates again keeps the first table's rows in the shadow. Inferred: no comparison of the schema sees the first table. |  |
 | CHANGES-3, in part | For about a second after a rename has replaced a table, a request can run on the former table's rows. A rename has no row change, and the follower looks for one once a second. |  |
@@ -57,8 +57,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | CLOCKED-9, in part | A rare wrong value in an added column can match if only a range, a join or a sum selects its row, and either 1,024 newer shared rows precede that read, or no sampled request of the route has read such a row yet. |  |
 | SERIAL-2 | A reference to the wrong new row matches if only some rounds have it, because the control varies in that field with the sequence. | `an_intermittent_wrong_reference_to_a_sequences_keys_does_not_match` |
 | TIMELINE-1, in part | Exact and whole windows (`replay/src/engine/timeline.rs`) move the monotonic clock ahead of the captures and empty a short-lived cache, so a regression that needs one shows only between them. `shadowtee test` and `shadowtee replay` use only exact windows. |  |
-| TIMELINE-2, in part | A late write that both sides make and production did not is found only for a row that the request refers to. |  |
-| TIMELINE-6, in part | Another writer's update is claimed as the control's counterpart. `is_contradicted` (`replay/src/engine/commits.rs`) refuses that for words, booleans, nulls and numbers of up to 9 digits in kept columns, but not for times, free text or masked columns. |  |
+| CLIENT-2, in part | A write that the candidate moves behind its response matches without a change log, and so does a late write that it delays further. Only a write that the control makes before its response is hidden for the delay (`replay/src/engine/differences/delays.rs`). |  |
+| TIMELINE-6, in part | If another writer updates a row during a request's provider call, a candidate that ignores the update can match. That needs an update that differs from the control's only in a time, in the digits of a text or in a masked value, before the route has reproduced one there. Another time zone or a masked input looks the same (`replay/src/engine/commits/contradictions.rs`). |  |
 | TIMELINE-7, in part | A late statement that finds no row on a later request's branch is checked only at its 1st, 16th, 256th unexplained execution and so on, and never if a poller uses the same statement. | `background/late_statement_without_effect_hides_later_ones.py` |
 | TIMELINE-10, in part | By the code, the timers that are drained at a run's end are not compared for a known job, and only by the kind of their effects if the last requests' windows were abandoned (`replay/src/engine/pool/drain.rs`). |  |
 | TIMELINE-9, in part | In the short accuracy test, every same-route pair of `DELETE /selections/{selection}`, and once of `POST /carts/{cart_id}/lines`, was skipped. The cause is unknown; a guess is two guest sessions' patches of one row. A skipped route is listed as untested, and fails the gate only if no route that changes rows was checked. Both requests get one session's Redis keys, and sessions in memory are not rebuilt. |  |
@@ -161,15 +161,13 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | FAULT-9, in part | A request that is repeated more than 15 s later sees an update that only the candidate made in it. Older differences are folded, and only its inserts are left out. |  |
 | FAULT-19 | Under load and faults, a request seemed to run on a state with its own commit twice in 3,832 verdicts: a false mismatch just before a crash of production's database, and a doubled increment that was `state`. The cause is unknown. |  |
 | FAULT-14, in part | A read of an added table can be a mismatch if the copy of another session's write was dropped. |  |
-| ENGINE-2 | A candidate that merges two `SELECT` statements can mismatch if another writer commits between the control's two. `build_input` (`replay/src/engine/request.rs`) splits the candidate's view at the control's count of statements. | `engine/split_view_blames_refactored_sql.py` |
-| LOAD-3, in part | A search for a state that ends at its 32 attempts can give a mismatch on the wrong state. The best attempt still decides a mismatch, though no longer a match. |  |
 | SQL-12 | A branch's refusal, as of a temporary table, can open the service's circuit breaker, and another route then mismatches. `execute_with_fallback` (`replay/src/engine/fallback.rs`) keeps the process that got the error. | `sql/refusal_remains_in_serving_process.py` |
 | SQL-17, in part | A PL/pgSQL assignment of `CURRENT_TIMESTAMP` that directly follows a procedure's `COMMIT` gets the real time. |  |
 | PROTOCOL-7, in part | A difference that is caused by a wall clock that goes back or stands still is blamed, unless it is a 5xx status or a tie among one table's rows. Only those two are repeated on a forward-only or running clock. |  |
 | LIMIT-5 | `GETDEL` or `GETEX` in place of a deletion or renewal that depends on a read is a mismatch. A command that finds nothing is a write, and the conditional one is never sent. |  |
 | LIMIT-6 | A stored or sent duration that a new lock lengthens is reported as a race. Inferred: the race check compares it like any other value. |  |
 | REVIEW-13 | A value in the candidate's memory that another session's request invalidates made 48 of 50 reads `not_reproduced`. Overlapping requests commit in another order than they respond, and the search for a state fills the caches of spare pairs ([the clock](capture-clock.md#order)). | `concurrency/added_cache_fails_gate_under_concurrency.py` |
-| ORDERS-1, unverified | One of 19,790 verdicts in three runs of the `orders` benchmark was a false mismatch, in the queue position of `GET /restaurants/{id}/menu`. Its cause was LOAD-3, which is fixed in part. It has not been checked again with 200,000 verdicts. |  |
+| ORDERS-1, unverified | The `orders` benchmark once had a false mismatch in about 20,000 verdicts. Since the fix of its cause, 131,408 verdicts had none, and the planned check has 200,000. [The runs](state-verification.md#the-orders-workload) used a development build. |  |
 | CORE-1 | Without a change log, a candidate that skips an insert because its process remembers another session's row fails on that session's branch. All 30 requests were `not_reproduced`. The script passed with the two-stage engine. | `replay/other_sessions_cache_is_mismatch.py` |
 | TIMELINE-8, in part | A sum of an added column can be a mismatch if a row was evicted (above 32,768 rows), or if its writer was not copied and precedes the retained states. |  |
 | PATCH-1, in part | A request that uses the table of a refused change runs on the snapshot, so its reads of other sessions' later inserts get no conclusive verdict. A required column is still refused if it has a domain, or is a date or UUID that never had a default. |  |
@@ -199,12 +197,11 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | RELAY-11, in part | A placeholder for a secret in a call's query, body or an unknown header gives `masking`. A name such as `key` does not tell a secret from data. | `a_placeholder_for_a_secret_in_the_query_of_a_call_matches` |
 | WEB-10, in part | An example shows a token tokenized again if only the snapshot or another request has it. | `an_example_shows_the_token_that_only_the_snapshot_has` |
 | ENDURANCE-2, in part | Dropping partitions with over 100,000 rows ends the change log until the next generation. Renames, rewrites, changed functions, views and enums, dropped constraints, new roles and the truncation of one partition reload that server. |  |
-| SQL-19 | A multi-row insert with `ON CONFLICT DO NOTHING RETURNING` that skips a sequence value is `state`. Partly inferred: `list_generated_keys` (`replay/src/engine/commits.rs`) omits skipped values. | `sql/skipped_sequence_value_is_inconclusive.py` |
 | SQL-7 = ENGINE-18, in part | A request whose rows tie only on the frozen clock of the database or the service is `clock`, and no match. The running clock only shows that the difference needs the frozen one. |  |
 | REPORTED-2 | A JSON-RPC client that numbers its calls in each process, and checks the number in the answer, gets no verdict. The recorded answer has production's number. |  |
 | REPORTED-4 | Half of the responses that echo a tokenized gRPC `float` differ from production, and are inconclusive. The token has more digits than a `float` holds. |  |
 | PUBLIC-13, in part | A draft tokenizes the whole last segment of `/items/7;jsessionid=ID`, so that request gets no verdict. A segment has only one parameter. |  |
-| RECOVERY-1 | After faults, a run can stay inconclusive for many requests: 557 `POST /carts` in the promise check, and 344 of 844 verdicts of django-oscar after three kills of the worker. Unknown. In the former, a serial key seemed to be no longer recognized. Neither run was repeated after the fix of FAULT-15. | `make promise-check` |
+| RECOVERY-1, unverified | After three kills of the worker, 344 of 844 verdicts of django-oscar were inconclusive, and that run has not been repeated. One cause of such verdicts is [fixed](bugs/recovery-1-measurement-not-due.md), and the promise check has not confirmed that it was the only one. |  |
 | REDRAFT-9 | A table that `ALTER TABLE ... INHERIT` attaches keeps its former masking, so lookups find nothing, and `status` has no problem. Inferred: the follower does not reload when `ancestors` changes. | `public/attached_child_ignores_parent_rules.py` |
 
 ## Overload and availability
@@ -320,8 +317,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 
 Testers (models) saw these once or read them from the code. No script reproduces one reliably, and later fixes may cover some.
 
-- Two finds on the two-stage engine have no script in this repository, and were not repeated. A state before a recent commit was accepted although production wrote
-  nothing (ENDURANCE-1). A service that starts in 10 s got 2 verdicts in 122 s (TRIAL-7).
+- One find on the two-stage engine has no script in this repository, and was not repeated. A service that starts in 10 s got 2 verdicts in 122 s (TRIAL-7).
 - Once, the unchanged `delivery` candidate failed its gate in the short accuracy test, and once production answered 403 to a checkout of `pantry`. Neither is diagnosed.
 - An old disk, a lagging replica and a slow one may together seal a change log short. `ImageCache` keeps the path of a lost disk.
 - Reads by a Relay ID or a UUID's prefix were inconclusive. A wrong fee for a randomly chosen zone matched 14 of 14 times.
