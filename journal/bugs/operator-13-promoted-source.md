@@ -8,3 +8,4 @@
 - **Still true:** A primary that does not answer within 3 s is taken to have failed over to the source.
 - **Tests:** `runbook/promoted_source_ignores_primary.py`.
 - **Cost:** One connection to `primary_url` each second, also after a promotion.
+- **Also open:** Requests run on earlier rows after `replay.max_lag`. If the promotion is within a run, the sign-off lists them, but the gate [can pass](../lost-states.md).
