@@ -10,11 +10,13 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | L1, in part | Without the VMClock generation counter, a restored node that is still running, or that meets a running stale replica, votes with an old disk. The counter was tested with a file, on no hypervisor. Two lost disks and `--trust-disk` can lose entries too. |  |
-| RUNBOOK-4, in part | `teardown` on a former snapshot host drops a slot that is not in use if the log nodes do not answer. That ends the change log. Run it only on the last active host. Without the log, it takes the cluster for stopped. |  |
-| RUNBOOK-10, in part | A restore of the log loses production's states between the backup and the next generation, if only a former snapshot node had them. `status` reports that. A node that crashed before the restore does not upload its longer copy before it takes over. |  |
-| UPGRADE-1 | A failover between snapshot nodes of 19d0f66c and of this release can continue the change log at the wrong record, after a transaction above 1 MiB. Stop all snapshot nodes together to upgrade. Followers count records, and the two releases split a transaction differently. Read from the code. |  |
-| FOLLOW-1 | In part, by reading: a table of `empty_tables` that was dropped and created ends the change log at the follower's next restart or change of the schema. | None for this remainder |
-| FOLLOW-3 | In part: after a column was added and dropped unseen, a new column before the next check of the schema ends the change log. New since 19d0f66c. | None for this remainder |
+| RUNBOOK-4, in part | `teardown` on a former snapshot host whose node was killed drops a slot that is not in use, if the log nodes do not answer. That ends the change log. Run it only on the last active host. |  |
+| DROP-1, in part | If a table or column is dropped while the snapshot node is down or behind, the change log can lack its last changes. | `a_column_that_is_dropped_while_the_node_is_stopped_keeps_its_earlier_changes` |
+| OPERATOR-10, in part | If a table is dropped during a failover to another snapshot host, a worker on the former host ends the change log. A generation follows within `min_interval`. |  |
+| OPERATOR-11, in part | A restart of a source standby without a physical slot can end the change log. `doctor` names the missing setting. | `runbook/standby_restart_loses_slot.py` checks the warning and the gate |
+| RECHECK-7 | A check that is added with its backfill, `VALIDATE CONSTRAINT`, and revoking a table's last grant end the change log. | `runbook/validated_check_ends_change_log.py` |
+| RUNBOOK-10, in part | A restore of the log loses production's states between the backup and the next generation, if only a former snapshot node had them. `status` reports that. |  |
+| FOLLOW-3, in part | After a column was added and dropped before the follower saw it, a new column of that table ends the change log if it precedes the next check of the schema, within 5 minutes. | `a_column_can_follow_one_that_was_added_and_dropped_unseen` |
 
 ## A regression can match
 
@@ -29,6 +31,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ENGINE-14 | A job's wrong value matches if a route has noise in the same field. `record_variation` (`diff/src/profile/mod.rs`) shares each route's noise with jobs. | `engine/noise_of_route_excuses_wrong_job.py` |
 | ENGINE-13 | A Redis cache that serves another session's value to a few requests makes them `state`, and the gate passes. `check_unequal_keys` (`replay/src/engine/request/shared_keys.rs`) turns the difference into an inconclusive verdict. | `engine/stale_redis_cache_passes_gate.py` |
 | OPERATOR-3, in part | A table that is renamed, written and renamed back loses those writes if a dropped table had the temporary name, or if the last transaction began before them. `check_renames` runs only for a new name, and compares transaction IDs. |  |
+| STALL-1 | Requests run on earlier rows during a stall of the change log that outlasts `replay.max_lag`, as after a promotion of the source beside its primary. The sign-off lists them, but the gate passes if other requests had their states. Replay the range after the stall. |  |
 | OPERATOR-5, in part | If a standby snapshot node takes over right after a restore of the controller, a generation's ID can be reused, and a live run stays on the former one. Only the host that cut a generation knows its ID. |  |
 | ADOPT-6, in part | A wrong value inside a random number, or a random value of under 8 bytes, is not read back. Nor is one in a session's rows before its newest 1,024 with own values. `find_own_column` (`own_rows.rs`) and `MAX_ROW_COUNT` (`own_identifiers.rs`). |  |
 | SQL-13, in part | Rows that are inserted in the wrong order match if their key is `GENERATED ALWAYS`, if the read also returns newer rows, or if only a write depends on the order. `try_key_order` (`request/own_values.rs`) gives only reads unused keys in each side's order. |  |
@@ -91,6 +94,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
+| OPERATOR-9, in part | After a restore of both the controller and the log, an agent that has lost its cache uses the backup's policy. So does a snapshot node that asks before any agent reports. Run `apply` right after the restore. |  |
 | MAINT-3, in part | A restored controller takes the kill switch from the log or an agent. It is undone if the log is restored too, and every agent has lost its process and cache. |  |
 | UPKEEP-6, in part | A lost generation that an earlier release created, or that only the log still has, has no ID for `snapshot remove`, and expires with its captures. |  |
 | S1, in part | Without `known_keys` or `strict_keys`, a key is stored if it is an English word, has 3 letters, or contains a common word. | `a_key_that_is_a_name_and_an_english_word_is_tokenized_without_known_keys` |
@@ -202,7 +206,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | REPORTED-4 | Half of the responses that echo a tokenized gRPC `float` differ from production, and are inconclusive. The token has more digits than a `float` holds. |  |
 | PUBLIC-13, in part | A draft tokenizes the whole last segment of `/items/7;jsessionid=ID`, so that request gets no verdict. A segment has only one parameter. |  |
 | RECOVERY-1, unverified | After three kills of the worker, 344 of 844 verdicts of django-oscar were inconclusive, and that run has not been repeated. One cause of such verdicts is [fixed](bugs/recovery-1-measurement-not-due.md), and the promise check has not confirmed that it was the only one. |  |
-| REDRAFT-9 | A table that `ALTER TABLE ... INHERIT` attaches keeps its former masking, so lookups find nothing, and `status` has no problem. Inferred: the follower does not reload when `ancestors` changes. | `public/attached_child_ignores_parent_rules.py` |
 
 ## Overload and availability
 
@@ -216,8 +219,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | FAULT-17, in part | If a second log node restarts while the first is down, workers at the end of a change log wait for the first. A restarted replica counts as caught up only once it has listed both peers' files. |  |
 | SQL-9, in part | On a private database of PostgreSQL 13 or older, an endless statement outlives its service. Those releases lack `client_connection_check_interval`. |  |
 | GATEWAY-5, in part | Once clients have connected, `up` does not retry a failed first snapshot. Run `shadowtee run start`. `up` only reports the problem, and keeps the proxies running. |  |
-| STANDBY-1 | A snapshot node that cannot reach production, or that has an old key, stays the active one. `status` names it, and the change log waits. Stop that node. Nothing hands the epoch back. Read from the code. |  |
-| EMPTY-1 | If production drops a table that `empty_tables` names, no generation is cut until the setting is corrected. An unknown name there is an error. Read from the code. |  |
+| EMPTY-1, in part | If production drops a table that `empty_tables` names, a reload of the follower or a copy fails until the setting is corrected. |  |
+| OPERATOR-14, in part | A worker with an old masking key keeps getting partitions, which fail. `status` names the error. |  |
 | FLEET-4 | A run with a database does not scale to 96 partitions: the fleet's checkout reached 2,950 verdicts/s on 24 workers. Partitions of a live run are never merged, and those of a saved range are never divided. Verdicts wait for the slowest partition, and each partition reads every commit's attachments ([the measurements](where-time-goes-fleet.md)). |  |
 | HELD-1, unverified | One of three replays of the example checkout once committed nothing for 10 s. Its likely cause, a long session that the cost gate repeated, is bounded now, but the stall was never reproduced. An increase of CPU time that needs over 256 earlier requests in memory is no longer confirmed. |  |
 | CORE-3, in part | With `tier_after` below `idle_timeout`, only the object store knows whether a session is new, so a live run waits while it is down. | `log/store_outage_stalls_live_run.py` |
