@@ -23,13 +23,11 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | ENGINE-3, in part | A job that stops in the candidate passes the gate if fewer than three later executions have work for it. Fewer absences cannot be told from another phase ([the design](stopped-jobs.md)). |  |
-| ENGINE-10 | A candidate that stores a random value in place of the client's, such as an idempotency key, can match. After 1,024 draws, `is_known_as_random` (`diff/src/profile/invariants.rs`) accepts any value of the field. | `engine/ignored_idempotency_key_matches.py` |
-| ENGINE-11 | A candidate that replaces a stored choice with a random one can match. `is_conforming` (`diff/src/profile/noise.rs`) admits a learned set also for a request whose control is constant. | `engine/ignored_stored_choice_matches.py` |
-| ENGINE-7 | An intermittent wrong value matches if its text also has a random code. `list_unexplained` (`diff/src/decision.rs`) excuses a whole field for one noisy term. | `engine/leak_beside_random_code_matches.py` |
-| ENGINE-16 | An intermittent wrong value matches once an outdated cache has made the control vary in that field. `has_varied` (`diff/src/reexecution.rs`) is never cleared. | `engine/stale_control_cache_disables_field.py` |
-| ENGINE-15 | A wrong value from the process's memory matches if another writer commits during the request. `search_state` (`replay/src/engine/request.rs`) discards the serving pair's execution. | `engine/retried_request_hides_leak.py` |
-| ENGINE-14 | A job's wrong value matches if a route has noise in the same field. `record_variation` (`diff/src/profile/mod.rs`) shares each route's noise with jobs. | `engine/noise_of_route_excuses_wrong_job.py` |
-| ENGINE-13 | A Redis cache that serves another session's value to a few requests makes them `state`, and the gate passes. `check_unequal_keys` (`replay/src/engine/request/shared_keys.rs`) turns the difference into an inconclusive verdict. | `engine/stale_redis_cache_passes_gate.py` |
+| ENGINE-10 | In part: a random value in place of a stored one can match after 1,024 draws if it goes only to Redis, Kafka or a masked column, where production has no counterpart. | None for this remainder |
+| ENGINE-11 | In part: a wrong choice that only one execution has can match if the control chooses at random for other requests, and its value is not in the request. | None for this remainder |
+| RECHECK-2 | A wrong value in a row or call that both versions make for a small random share of the requests can pass, since it is compared only if both make it in one round. `to_rare_path` (`diff/src/deviation.rs`) counts only the field and the direction. | `engine/wrong_value_on_rare_path_passes_gate.py` |
+| ENGINE-14 | In part: a wrong value in a job's call matches if a route has noise in the same field of that call. | None for this remainder |
+| ENGINE-13 | In part: with several partitions, a new Redis cache that serves another session's value is `state` if the key is older than 15 s, or if the control uses a provider or Redis. The gate allows 10% of those. | None for this remainder |
 | OPERATOR-3, in part | A table that is renamed, written and renamed back loses those writes if a dropped table had the temporary name, or if the last transaction began before them. `check_renames` runs only for a new name, and compares transaction IDs. |  |
 | STALL-1 | Requests run on earlier rows during a stall of the change log that outlasts `replay.max_lag`, as after a promotion of the source beside its primary. The sign-off lists them, but the gate passes if other requests had their states. Replay the range after the stall. |  |
 | OPERATOR-5, in part | If a standby snapshot node takes over right after a restore of the controller, a generation's ID can be reused, and a live run stays on the former one. Only the host that cut a generation knows its ID. |  |
@@ -50,7 +48,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ENGINE-5, in part | A time may be wrong by `clock_tolerance`, 60 s by default, in the effects of a job or a start, in a round in real time, in a window that was extended for a job, and across rounds of a random path. Those comparisons have no exact virtual duration. |  |
 | ENGINE-9 | The race check never pairs requests that compete for one row if only one of them wrote it and their bodies differ, as in a claim of the last item. `RaceSample::new` (`replay/src/engine/races/sample.rs`) relates requests only by written rows and equal bodies. | `engine/contested_claim_race_passes_gate.py` |
 | LIMIT-2 | A race in work after the response is not found. That work overlaps the next request in the serial orders too. |  |
-| SPLIT-1 | With a random choice between two providers or page variants, 2 of 80 regressions were `nondeterministic` in one run. Unknown. The script passed with the two-stage engine. | `comparison/random_split.py`, which fails now and then and is not listed |
+| SPLIT-1 | In part: with a random choice between two providers, a route's first request is inconclusive if the control takes the other path in all of its 8 rounds. | None for this remainder |
 | PROTOCOL-16, in part | An omitted `MAXLEN` of `XADD` matches, and so does an omitted `EXPIRE`, `PERSIST` or `SET XX` that would have changed nothing on a key that exists afterwards. Inferred: those commands leave no net change, and are not reported by name. |  |
 | SQL-1, in part | `txid_current()` and the WAL functions succeed on a replica address, and `SHOW in_hot_standby` says `off`. The state server is a primary, and its extension refuses only statements and transaction modes. |  |
 | SQL-14, in part | A migration that changes a replica identity needs no waiver. The shadow database sets every replica identity to `FULL`. |  |
@@ -58,7 +56,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | LIMIT-3 | An execution lacks the Redis writes of an earlier request that is still queued behind its own session. Inferred: keys are shared in the order of execution. |  |
 | LIMIT-4 | SMTP credentials and the parameters of `MAIL` and `RCPT` are not compared. Inferred: the sink does not record them. |  |
 | CLOCKED-9, in part | A rare wrong value in an added column can match if only a range, a join or a sum selects its row, and either 1,024 newer shared rows precede that read, or no sampled request of the route has read such a row yet. |  |
-| SERIAL-2 | A reference to the wrong new row matches if only some rounds have it, because the control varies in that field with the sequence. | `an_intermittent_wrong_reference_to_a_sequences_keys_does_not_match` |
 | TIMELINE-1, in part | Exact and whole windows (`replay/src/engine/timeline.rs`) move the monotonic clock ahead of the captures and empty a short-lived cache, so a regression that needs one shows only between them. `shadowtee test` and `shadowtee replay` use only exact windows. |  |
 | CLIENT-2, in part | A write that the candidate moves behind its response matches without a change log, and so does a late write that it delays further. Only a write that the control makes before its response is hidden for the delay (`replay/src/engine/differences/delays.rs`). |  |
 | TIMELINE-6, in part | If another writer updates a row during a request's provider call, a candidate that ignores the update can match. That needs an update that differs from the control's only in a time, in the digits of a text or in a masked value, before the route has reproduced one there. Another time zone or a masked input looks the same (`replay/src/engine/commits/contradictions.rs`). |  |
@@ -86,7 +83,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | REFUSAL-1, in part | A request that waits for a timer before it responds can match despite a refused connection, if a job tries the same destination. The gate still fails. A refusal after the first timer counts as a late effect. |  |
 | EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too. |  |
 | TRIAL-4, in part | The gate has no limit for latency that is only waiting. Statements are not counted on a private database, or after a timer that follows the response. An increase behind a response cache is not confirmed. |  |
-| TIMERS-6 | In part: a 5xx status that a reset of the clock can cause is cleared in a request that followed one, even if it has a second cause. New since 19d0f66c. | None for this remainder |
+| TIMERS-6 | In part: a 5xx status is cleared in a request that followed a reset of the clock if the reset causes the same status and body, even if it has a second cause. | None for this remainder |
 | TIMERS-1 | In part: `remove_surplus_job_runs` compares the rows of a start's write with a job's, but not the values or Redis keys. New since 19d0f66c. | None for this remainder |
 | TIMERS-2, in part | A missing `ROLLBACK` passes the gate if the pool closes idle connections, and a job of the service also ends its transactions by disconnecting. Nothing says whose connection was closed. |  |
 
@@ -154,7 +151,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | ADOPT-7 | A candidate that newly checks a token's constant prefix is blamed, because masking has changed the prefix. Inferred: `decide_verdict` (`diff/src/decision.rs`) suspects masking only if the control deviates. | `adoption/format_check_of_token_is_mismatch.py` |
-| ENGINE-4 | A write that production's own version makes for a random 1% of requests is `not_reproduced`. `decide_after_clean_round` (`diff/src/decision.rs`) draws the control only about 15 times. | `engine/sampled_write_fails_own_version.py` |
+| ENGINE-4 | In part: a path that production's own version takes at random fails the gate if the control never takes it in the run, or by chance. | None for this remainder |
 | PROTOCOL-13 | Redis keys with a random prefix make production's own version fail the gate. Declare those keys in the policy. `derive_template` keeps the text before `_` as a constant. | `protocols/redis_random_key_fails_own_version.py` |
 | TOKEN-2 | A periodic Redis cleanup that finds nothing made 3 of 60 requests `not_reproduced` in one run. Unknown. It had been fixed, and came back with the branch engine. | `stores/redis_idle_cleanup_fails_own_version.py`, which fails now and then and is not listed |
 | SQL-3, in part | The rows of an added trigger can appear twice for a write that was made while the change log had stopped. |  |
@@ -247,7 +244,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | UI-2 | That page says that every request was replayed, also if some or all were dropped, and shows no start error. Inferred: it prints the number of copies. |  |
 | UI-8 | A revocation from an outdated page silently removes somebody else's newer acceptance. Inferred: a revocation does not name the acceptance that it saw. |  |
 | UI-3 | The remaining time can be 50 times too long in a replay's first seconds, and a stalled run keeps its rate and estimate. Not diagnosed. |  |
-| ADOPT-5 | A changed status can be reported with the wrong origin, as in "from 403 to 403". `StatusChange::new` (`verdict/src/difference.rs`) takes it from the wrong response. | `adoption/status_change_names_wrong_origin.py` |
 | UI-4 | The UI's replay of a stopped live run does not offer its control as the candidate. Inferred: only earlier candidates are listed. |  |
 | UI-5 | After a replay of the mismatched sessions, a refusal is listed both as "gone" and as "not seen, with less coverage". Inferred: the total of refusals is compared as a finding of its own. |  |
 | UI-6 | The refresh of a running run's page erases the name beside Revoke, so the audit log has none. Inferred: the page replaces the form. |  |
