@@ -57,6 +57,7 @@ It ran against itself with its database sessions, the drafted session key and no
 |---|---|---|
 | 192 | 128 | Every session lost its row at the shipping address. The cause is unknown, and it did not recur in the runs below. |
 | 24, 96 | 18, 71 | The policy tokenized the country, so the preview differed in one field. Its CSRF token was then not learned ([FORM-1](bugs/form-1-token-of-inconclusive-page.md)), and the order failed. |
+| 192 | 192 | With that fix, and the country kept. The gate failed: most routes had 8 verdicts, and it needs 10. Whether it had other reasons was not checked. |
 
 A request that the control cannot reproduce leaves production's tokenized value in a row that production has written. A session with a signed row is inconclusive from then on.
 
