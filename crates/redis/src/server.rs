@@ -43,6 +43,7 @@ const CLOCK_CACHE_TIME: Duration = Duration::from_millis(1);
 const MAX_OUTPUT_BYTES: u64 = 4096;
 /// How many keys one round trip reads or writes.
 const BATCH_LENGTH: usize = 512;
+const EVENTS_SETTING: &str = "notify-keyspace-events";
 
 /// No setting can override these.
 const FIXED_SETTINGS: &str = "
@@ -50,6 +51,8 @@ appendonly no
 client-output-buffer-limit normal 1gb 0 0
 client-output-buffer-limit replica 1gb 0 0
 daemonize no
+# For `detect_keyspace_events`.
+enable-debug-command local
 # Makes an expiry an UNLINK in the replication stream, so that a DEL is always a client's.
 lazyfree-lazy-expire yes
 logfile /dev/null
@@ -99,6 +102,8 @@ pub struct ShadowRedis {
     stream_ids: RefCell<StreamIds>,
     /// Whether a field of any hash has ever had an expiry. An older server has no command to ask.
     has_field_expiry: Cell<bool>,
+    /// The value of [`EVENTS_SETTING`].
+    event_classes: RefCell<String>,
     /// Gives the socket a path that fits `sockaddr_un`, however long the directory's is.
     directory_handle: File,
     directory: OwnedDirectory,
@@ -205,6 +210,7 @@ impl ShadowRedis {
             connection,
             stream_ids: RefCell::default(),
             has_field_expiry: Cell::default(),
+            event_classes: RefCell::default(),
             directory_handle,
             directory,
         })
@@ -226,8 +232,26 @@ impl ShadowRedis {
         Ok(pipeline.query_async(&mut self.connection.clone()).await?)
     }
 
-    /// Replaces each key with its entry, or deletes it. The stream does not report that. An entry that
-    /// has expired on the sandbox's clock deletes its key.
+    /// Finds out whether the settings or a client have enabled keyspace events. If so, the server from now on removes
+    /// an expired key only when a command uses it.
+    pub async fn detect_keyspace_events(&self) -> Result<()> {
+        let ((_, classes),): ((String, String),) =
+            self.run_pipeline(redis::pipe().cmd("CONFIG").arg(("GET", EVENTS_SETTING))).await?;
+        self.event_classes.replace(classes);
+        if self.has_keyspace_events() {
+            self.run_pipeline::<()>(redis::pipe().cmd("DEBUG").arg(("SET-ACTIVE-EXPIRE", 0)))
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the result of the last `detect_keyspace_events`.
+    pub fn has_keyspace_events(&self) -> bool {
+        !self.event_classes.borrow().is_empty()
+    }
+
+    /// Replaces each key with its entry, or deletes it. Neither the stream nor an event reports that. An entry
+    /// that has expired on the sandbox's clock deletes its key.
     pub async fn write_entries<E: AsRef<Entry>>(
         &self,
         entries: impl Iterator<Item = Result<(Key, Option<E>)>>,
@@ -236,6 +260,12 @@ impl ShadowRedis {
         while entries.peek().is_some() {
             let (mut pipeline, mut database_index) = (redis::pipe(), None);
             add_own_write_marker(pipeline.atomic());
+            let set_events = |pipeline: &mut Pipeline, classes: &str| {
+                if self.has_keyspace_events() {
+                    pipeline.cmd("CONFIG").arg(("SET", EVENTS_SETTING, classes));
+                }
+            };
+            set_events(&mut pipeline, "");
             for result in entries.by_ref().take(BATCH_LENGTH) {
                 let (key, entry) = result?;
                 if database_index.replace(key.database_index) != Some(key.database_index) {
@@ -251,6 +281,7 @@ impl ShadowRedis {
                 }
                 stream_ids.add_entry(&key, entry);
             }
+            set_events(&mut pipeline, &self.event_classes.borrow());
             self.run_pipeline::<()>(&pipeline).await?;
         }
         Ok(())

@@ -9,8 +9,8 @@ mod loader;
 mod tests;
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
@@ -30,6 +30,9 @@ const MAX_KEY_BYTES: usize = 16 << 20;
 const ELEMENT_BYTES: usize = 128;
 /// A session's least recent keys beyond these are read like those of other sessions.
 const MAX_SESSION_KEY_COUNT: usize = 4096;
+/// Of the versions that 32 later ones have replaced, sessions keep the most recent up to this size, for each side.
+/// Any other session reads that key like one of other sessions.
+const MAX_REPLACED_BYTES: usize = 128 << 20;
 /// More written keys, deleted ones included, need a new generation.
 const MAX_KEY_COUNT: usize = 1 << 20;
 
@@ -66,7 +69,7 @@ pub(super) struct KeyActivity {
 
 /// The last version of each key that a session has written.
 #[derive(Clone, Default)]
-pub(crate) struct SessionKeys(Rc<SideVersions>);
+pub(crate) struct SessionKeys(Rc<[HashMap<StoreKey, Weak<Version>>; 2]>);
 
 struct KeyVersions {
     /// The key's state before its first version.
@@ -81,6 +84,9 @@ struct SideLog {
     /// These two have the key of every retained version.
     keys_by_sequence: BTreeMap<u64, StoreKey>,
     keys_by_order: BTreeMap<VersionOrder, StoreKey>,
+    /// The removed versions that were a session's last one, oldest first, with their sizes.
+    replaced_versions: VecDeque<(Rc<Version>, usize)>,
+    replaced_bytes: usize,
     /// No request that has yet to be executed began before it.
     horizon: Timestamp,
 }
@@ -112,6 +118,8 @@ pub(super) struct KeyView {
     write_deadlines: HashMap<StoreKey, Timestamp>,
     /// The shared versions that its executions have seen, which the log may have removed since.
     pinned_versions: Rc<RefCell<SideVersions>>,
+    /// The same for those of `session`.
+    pinned_own_versions: Rc<RefCell<SideVersions>>,
 }
 
 impl KeyActivity {
@@ -181,6 +189,16 @@ impl SideLog {
         for version in versions.drain(..versions.len().saturating_sub(kept_count)) {
             self.keys_by_sequence.remove(&version.order.1);
             self.keys_by_order.remove(&version.order);
+            if Rc::weak_count(&version) > 0 {
+                let byte_count = version.estimate_size();
+                self.replaced_bytes += byte_count;
+                self.replaced_versions.push_back((version, byte_count));
+            }
+        }
+        while self.replaced_bytes > MAX_REPLACED_BYTES
+            && let Some((_, byte_count)) = self.replaced_versions.pop_front()
+        {
+            self.replaced_bytes -= byte_count;
         }
     }
 
@@ -211,6 +229,7 @@ impl KeyLog {
             private_keys: HashSet::default(),
             write_deadlines: HashMap::default(),
             pinned_versions: Rc::default(),
+            pinned_own_versions: Rc::default(),
         }
     }
 
@@ -248,6 +267,9 @@ impl KeyView {
     /// Keeps the versions that `side` has seen in an execution with `activity`, for the further executions.
     pub fn pin_versions(&self, side: Side, activity: &KeyActivity) {
         for key in &activity.accessed_keys {
+            if let Some(version) = self.session.find_version(side, key) {
+                self.pinned_own_versions.borrow_mut()[side as usize].insert(key.clone(), version);
+            }
             if let Some(version) = self.find_shared_version(side, key) {
                 self.pinned_versions.borrow_mut()[side as usize].insert(key.clone(), version);
             }
@@ -256,11 +278,12 @@ impl KeyView {
 
     /// Returns the visible version of `key`, or `None` if `side` has it as its services started with it.
     fn find_version(&self, side: Side, key: &StoreKey) -> Option<Rc<Version>> {
-        let own = self.session.0[side as usize].get(key);
+        let own = self.session.find_version(side, key);
         let shared = self.find_shared_version(side, key).filter(|shared| {
-            !self.private_keys.contains(key) && own.is_none_or(|own| shared.supersedes(own))
+            !self.private_keys.contains(key)
+                && own.as_ref().is_none_or(|own| shared.supersedes(own))
         });
-        shared.or_else(|| own.cloned())
+        shared.or(own)
     }
 
     /// Returns `None` for a key that `side` has never written.
@@ -359,9 +382,9 @@ impl KeyView {
                         .map_or(sequence, |predecessor| predecessor.lineage),
                     has_successor: Cell::new(false),
                 });
-                let log = &mut self.log.sides.borrow_mut()[side as usize];
-                log.add_version(&key, old_state, version.clone());
-                Rc::make_mut(&mut session.0)[side as usize].insert(key, version);
+                let versions = &mut Rc::make_mut(&mut session.0)[side as usize];
+                versions.insert(key.clone(), Rc::downgrade(&version));
+                self.log.sides.borrow_mut()[side as usize].add_version(&key, old_state, version);
             }
             session.remove_oldest_keys(side);
         }
@@ -370,11 +393,17 @@ impl KeyView {
 }
 
 impl SessionKeys {
+    fn find_version(&self, side: Side, key: &StoreKey) -> Option<Rc<Version>> {
+        self.0[side as usize].get(key)?.upgrade()
+    }
+
     fn remove_oldest_keys(&mut self, side: Side) {
         let keys = &self.0[side as usize];
         let Some(last_index) = keys.len().checked_sub(MAX_SESSION_KEY_COUNT + 1) else { return };
-        let mut orders = Vec::from_iter(keys.values().map(|version| version.order));
+        let get_order = |version: &Weak<Version>| version.upgrade().map(|version| version.order);
+        let mut orders = Vec::from_iter(keys.values().map(get_order));
         let last_order = *orders.select_nth_unstable(last_index).1;
-        Rc::make_mut(&mut self.0)[side as usize].retain(|_, version| version.order > last_order);
+        Rc::make_mut(&mut self.0)[side as usize]
+            .retain(|_, version| get_order(version) > last_order);
     }
 }

@@ -86,6 +86,18 @@ fn a_hot_key_keeps_the_versions_after_the_horizon_and_those_that_a_request_has_s
     assert_eq!(log.sides.borrow()[0].keys_by_order.len(), MIN_VERSION_COUNT);
 }
 
+#[test]
+fn sessions_keep_replaced_versions_up_to_a_size() {
+    const VALUE_BYTES: usize = 1 << 20;
+    let (log, empty) = (Rc::new(KeyLog::default()), SessionKeys::default());
+    let state = create_text(&"x".repeat(VALUE_BYTES - 2 * ELEMENT_BYTES));
+    let write = |time| write_key(&log.create_view(&empty, Timestamp(time)), time, state.clone());
+    let sessions = Vec::from_iter((1..=400).map(write));
+    let kept = sessions.iter().filter_map(|it| it.find_version(Side::Candidate, &create_key(0)));
+    assert_eq!(kept.count(), MIN_VERSION_COUNT + MAX_REPLACED_BYTES / VALUE_BYTES);
+    assert_eq!(read_key(&log.create_view(&sessions[0], Timestamp(401))), state);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 

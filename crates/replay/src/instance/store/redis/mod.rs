@@ -3,6 +3,7 @@
 //! See `journal/redis.md`.
 
 mod contents;
+mod expiry_events;
 mod parts;
 mod state_effects;
 
@@ -18,7 +19,7 @@ use shadowtee_capture::Timestamp;
 use shadowtee_config::RedisConfig;
 use shadowtee_database::{ConnectionCount, MigrationEffect, Snapshot, run_blocking};
 use shadowtee_diff::{Effect, StoreWrite};
-use shadowtee_masking::{Masker, Policy};
+use shadowtee_masking::{Masker, Policy, is_common_name};
 use shadowtee_redis::{
     ClockTimes, Command, CommandStream, Key, RedisError, ShadowRedis, SnapshotFile, find_program,
 };
@@ -41,14 +42,33 @@ impl From<RedisError> for StoreError {
     }
 }
 
+fn has_both_cases(text: &str) -> bool {
+    text.contains(char::is_lowercase) && text.contains(char::is_uppercase)
+}
+
+/// Whether `prefix` consists of common words, which random text is unlikely to start with.
+fn is_known_prefix(prefix: &str) -> bool {
+    let is_word = |word: &str| word.len() > 2 && !has_both_cases(word) && is_common_name(word);
+    prefix.split_terminator(['_', '/']).all(is_word)
+}
+
 /// Returns the undeclared key `name` with `{}` for each segment that has a digit. Noise and reports are
 /// by field, so a field must not name one customer's key.
 fn derive_template(name: &str) -> String {
     let generalize = |segment: &str| match segment.find(|symbol: char| symbol.is_ascii_digit()) {
         // A prefix stays, as in `cart_42`.
         Some(index) => {
-            segment[..index].trim_end_matches(|symbol| symbol != '_' && symbol != '/').to_owned()
-                + "{}"
+            let is_separator = |symbol| symbol == '_' || symbol == '/';
+            let mut prefix = segment[..index].trim_end_matches(|symbol| !is_separator(symbol));
+            // URL-safe Base64 has those separators too.
+            while has_both_cases(&segment[prefix.len()..])
+                && !prefix.is_empty()
+                && !is_known_prefix(prefix)
+            {
+                prefix =
+                    prefix[..prefix.len() - 1].trim_end_matches(|symbol| !is_separator(symbol));
+            }
+            prefix.to_owned() + "{}"
         }
         None => segment.to_owned(),
     };
@@ -113,6 +133,7 @@ impl RedisImage {
             accessed_keys: RefCell::default(),
             unreadable_keys: RefCell::default(),
             start_time_ms: Cell::default(),
+            expired_until_ms: Cell::default(),
             response_time_ms: Cell::default(),
             single_timer_delay: Cell::default(),
             quota_bytes: used_bytes.midpoint(self.config.max_memory.as_u64()),
@@ -183,6 +204,8 @@ pub struct RedisStore {
     response_time_ms: Cell<Option<u64>>,
     /// The time from then to the first timer that was pending, and that does not recur.
     pub(crate) single_timer_delay: Cell<Option<Duration>>,
+    /// The time of its last `expire_due_keys`.
+    expired_until_ms: Cell<u64>,
     /// Halfway from the snapshot's size to `max_memory`.
     quota_bytes: u64,
     is_over_quota: Cell<bool>,
@@ -228,13 +251,17 @@ impl RedisStore {
         self.accessed_keys.take()
     }
 
-    /// Returns the earliest timeout of a blocking command that `read_commits` has seen, on the monotonic clock.
+    /// Returns the earliest timeout of a blocking command that `read_commits` has seen, or expiry for which a
+    /// subscriber may wait, on the monotonic clock.
     pub async fn find_blocking_deadline(&self) -> Option<Duration> {
-        self.stream.lock().await.get_blocked_clients().find_next_deadline(self.read_clocks())
+        let mut stream = self.stream.lock().await;
+        let timeout = stream.get_blocked_clients().find_next_deadline(self.read_clocks());
+        timeout.into_iter().chain(self.find_expiry_deadline()).min()
     }
 
-    /// Ends the blocking commands whose timeouts have passed.
+    /// Ends the blocking commands whose timeouts have passed, and publishes the expiries that are due.
     pub async fn end_blocking_commands(&self) -> Result<(), StoreError> {
+        self.expire_due_keys().await?;
         let now = self.read_clocks();
         let due = self.stream.lock().await.get_blocked_clients().take_due_clients(now);
         let Some(addresses) = due else { return Ok(()) };
@@ -341,6 +368,7 @@ impl Store for RedisStore {
         let commits = self.read_commits().await?;
         self.tracker.take();
         self.unreadable_keys.take();
+        self.add_name(self.server.detect_keyspace_events().await)?;
         Ok(commits)
     }
 
@@ -355,6 +383,9 @@ impl Store for RedisStore {
         if !range.is_empty() {
             self.add_name(self.stream.lock().await.discard_expiries().await)?;
         }
+        self.expired_until_ms.set(now_ms);
+        // Otherwise the next use of a key that has expired since would publish that.
+        let range = if self.server.has_keyspace_events() { field_range.clone() } else { range };
         let entries = self.use_tracker(|tracker, image| {
             tracker.start_execution();
             let (contents, unreadable_keys) = (&image.contents, self.unreadable_keys.take());
@@ -424,5 +455,22 @@ impl StoreMigration for RedisStore {
             .migration_effects
             .extend((row_count > 0).then_some(MigrationEffect::DataChange { table, row_count }));
         Ok(Arc::new(image))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::derive_template;
+
+    #[test]
+    fn a_template_keeps_a_prefix_unless_it_may_be_random() {
+        for (name, expected) in [
+            ("gizmo_42:views/7", "gizmo_{}:views/{}"),
+            ("session:kTYz_a4Bc", "session:{}"),
+            ("session:_aB4c", "session:{}"),
+            ("session_kTYz_a4Bc", "session_{}"),
+        ] {
+            assert_eq!(derive_template(name), expected);
+        }
     }
 }

@@ -289,6 +289,11 @@ impl WriteTracker {
         }
     }
 
+    /// Iterates over the keys to which the execution has applied a command.
+    pub fn list_written_keys(&self) -> impl Iterator<Item = &Key> {
+        self.histories.iter().filter(|it| it.1.has_applied_command).map(|it| it.0)
+    }
+
     /// Whether all of the execution's commands for `key` were no-ops.
     pub fn has_only_no_ops(&self, key: &Key) -> bool {
         !self.histories[key].has_applied_command
