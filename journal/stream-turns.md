@@ -20,6 +20,9 @@ more than N of the service's, nor for the end of its request.
 An idle service may be waiting for a message that the worker has not written yet. The next timer is often the call's deadline, so the idle check also waits until
 the connection has been quiet for two polls.
 
+One limit of 1 s for both sides was wrong: answers after 1.05 s instead of 0.95 s gave 10 mismatches of 10 (RECHECK-11). An inbound turn now waits for 3 s, and the
+control is marked after 1 s.
+
 ## What remains
 
-Captures of earlier releases have no turns, and only the first 64 are recorded.
+A server that starts to buffer its answers differs even if production's client never waited for them. Captures of earlier releases have no turns, and only the first 64 are recorded.

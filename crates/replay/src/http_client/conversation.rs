@@ -6,10 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use shadowtee_capture::Turn;
 use shadowtee_grpc::list_message_ends;
+use shadowtee_verdict::Side;
 use tokio::time::sleep;
 
 /// How long a turn waits for its answers, on the service's clock.
-const TURN_TIMEOUT: Duration = Duration::from_secs(1);
+const TURN_TIMEOUT: Duration = Duration::from_secs(3);
+/// The control counts as stalled after this long. The candidate's stall is then no difference, so one that is only
+/// slightly slower never differs.
+const MAX_CONTROL_WAIT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The state of one stream in progress.
@@ -21,18 +25,26 @@ pub(crate) struct Conversation {
     response_count: Cell<usize>,
     /// When the current turn times out.
     due_at: Cell<Option<Duration>>,
-    pub(super) has_stalled: Cell<bool>,
+    /// The longest time for which a turn has waited.
+    longest_wait: Cell<Duration>,
+    side: Side,
 }
 
 impl Conversation {
-    pub fn new(read_clock: impl Fn() -> Duration + 'static) -> Self {
+    pub fn new(side: Side, read_clock: impl Fn() -> Duration + 'static) -> Self {
         Self {
             read_clock: Box::new(read_clock),
             event_count: Cell::default(),
             response_count: Cell::default(),
             due_at: Cell::default(),
-            has_stalled: Cell::default(),
+            longest_wait: Cell::default(),
+            side,
         }
+    }
+
+    pub(super) fn has_stalled(&self) -> bool {
+        let limit = if self.side == Side::Control { MAX_CONTROL_WAIT } else { TURN_TIMEOUT };
+        self.longest_wait.get() >= limit
     }
 
     /// Returns the time on the service's clock until the current turn times out.
@@ -69,10 +81,14 @@ impl Conversation {
             let end = ends.get(turn.request_count).map_or(body.len(), |&end| end.max(start));
             send(body.slice(std::mem::replace(&mut start, end)..end));
             self.record_part(0);
-            self.due_at.set(Some((self.read_clock)() + TURN_TIMEOUT));
-            while self.response_count.get() < turn.response_count && !self.has_stalled.get() {
+            let started_at = (self.read_clock)();
+            self.due_at.set(Some(started_at + TURN_TIMEOUT));
+            while self.response_count.get() < turn.response_count
+                && self.longest_wait.get() < TURN_TIMEOUT
+            {
                 sleep(POLL_INTERVAL).await;
-                self.has_stalled.set(self.find_timeout() == Some(Duration::ZERO));
+                self.longest_wait
+                    .update(|it| it.max((self.read_clock)().saturating_sub(started_at)));
             }
         }
         send(body.slice(start..));

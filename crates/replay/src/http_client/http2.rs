@@ -91,7 +91,7 @@ impl Http2Connection {
             result = self.read_response(head, count_messages) => result?,
             result = upload => result,
         };
-        if conversation.has_stalled.get() {
+        if conversation.has_stalled() {
             response.headers.push(STALLED_STREAM_HEADER, b"true");
         }
         Ok(response)

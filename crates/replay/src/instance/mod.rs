@@ -254,8 +254,8 @@ impl Instance {
     fn start_conversation(&self) -> Rc<Conversation> {
         let (sandbox, started_at) = (self.sandbox().clone(), Instant::now());
         let conversation = Rc::new(match self.context.run.spec.replay.virtual_clock {
-            true => Conversation::new(move || sandbox.read_timers().now),
-            false => Conversation::new(move || started_at.elapsed()),
+            true => Conversation::new(self.side, move || sandbox.read_timers().now),
+            false => Conversation::new(self.side, move || started_at.elapsed()),
         });
         self.conversations.borrow_mut().push(Rc::downgrade(&conversation));
         conversation
