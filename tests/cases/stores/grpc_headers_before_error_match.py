@@ -18,7 +18,6 @@ case = GrpcCase(
     """syntax = "proto3"; package shop;
 message Payment { int32 cents = 1; }
 service Shop { rpc Pay(Payment) returns (Payment); }
-service Provider { rpc Charge(Payment) returns (Payment); }
 """,
     """
 shared.keep = ["body.cents", "header.grpc-message"]
