@@ -152,7 +152,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 |---|---|---|
 | ADOPT-7 | A candidate that newly checks a token's constant prefix is blamed, because masking has changed the prefix. Inferred: `decide_verdict` (`diff/src/decision.rs`) suspects masking only if the control deviates. | `adoption/format_check_of_token_is_mismatch.py` |
 | ENGINE-4 | In part: a path that production's own version takes at random fails the gate if the control never takes it in the run, or by chance. | None for this remainder |
-| PROTOCOL-13 | Redis keys with a random prefix make production's own version fail the gate. Declare those keys in the policy. `derive_template` keeps the text before `_` as a constant. | `protocols/redis_random_key_fails_own_version.py` |
 | TOKEN-2 | A periodic Redis cleanup that finds nothing made 3 of 60 requests `not_reproduced` in one run. Unknown. It had been fixed, and came back with the branch engine. | `stores/redis_idle_cleanup_fails_own_version.py`, which fails now and then and is not listed |
 | SQL-3, in part | The rows of an added trigger can appear twice for a write that was made while the change log had stopped. |  |
 | SQL-15, in part | In a private database, an added default or trigger sees the sandbox's clock for production's changes, and not the time of their commit. |  |
@@ -177,7 +176,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | REVIEW-14, in part | A duration that covers only a part of the sides' difference in speed, or that is constant and changes by less than 10 ms, needs a `generated` rule. |  |
 | ISSUER-4, RESTORE-4, in part | Calls to a stub that the candidate batches or samples are a mismatch unless the stub has `telemetry = true`, which their scripts now set. |  |
 | REDIS-1 | A value that only the candidate caches in Redis is a mismatch once a request of another partition has invalidated it. | `stores/redis_invalidation_in_other_partition.py` |
-| CLIENT-13 | A subscriber of Redis's `expired` events makes extra calls, and fails its own gate. The server's expiry cycle runs in real time. | `stores/redis_expiry_event_fails_own_version.py` |
+| RECHECK-11, in part | A candidate that starts to buffer the answers of a two-way gRPC stream is a mismatch, even if no client waited for them. A capture shows order, not cause. | None |
 | XID-1 | `xmin` in a response, or `txid_current()` in an update or a response, differs between the sides. Only an inserted transaction ID is mapped. | `database/transaction_id_in_response_is_blamed.py` |
 | F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. It did not reproduce: a response with 4,096 such choices was inconclusive in three runs. With 16,384, one run did not finish in 240 s. |  |
 
@@ -208,10 +207,10 @@ An empty cell means that no test shows what is open. Most causes were read from 
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| LOAD-4 | A Redis queue that another service consumes makes a worker's memory grow quadratically, to 1.3 GB after 3,500 requests. `KeyView::add_changes` (`replay/src/engine/keys/mod.rs`) copies the whole list for each session. | `load/redis_queue_exhausts_worker_memory.py` |
+| LOAD-4, unverified | A Redis queue that another service consumes made a worker's memory grow quadratically. Sessions' versions are now bounded, and the script has not been run to its end since. | `load/redis_queue_exhausts_worker_memory.py` |
 | LOAD-13 | A candidate's large responses can exhaust a worker's memory while spare pairs start: 3 GiB in 20 s with responses of 20 MB. `Job::estimate_size` (`replay/src/partition/dispatch.rs`) counts only production's capture. | `load/large_candidate_responses_exhaust_memory.py` |
 | LOAD-6 | One row with 4,000 updates/s slows replay to a fifth of real time, also if no request reads it. Each update in `Applier::apply_batch` (`state/src/shared/applier.rs`) visits all retained versions ([a design](execution-cost.md)). | `load/hot_row_stalls_live_run.py` |
-| LOAD-12 | With 200,000 written Redis keys, each request costs 17 times the CPU time. Inferred: `Contents::list_expiring_entries` scans all of them for each execution. | `load/written_redis_keys_slow_every_request.py` |
+| LOAD-12, unverified | With 200,000 written Redis keys, each request cost 17 times the CPU time. An index replaces the suspected scan, and the script has not been run to its end since. | `load/written_redis_keys_slow_every_request.py` |
 | LIMIT-11 | A stalled change log stops verdicts for `max_lag`, 10 minutes by default, and sessions are then shed. A request waits for its state. |  |
 | FAULT-17, in part | If a second log node restarts while the first is down, workers at the end of a change log wait for the first. A restarted replica counts as caught up only once it has listed both peers' files. |  |
 | SQL-9, in part | On a private database of PostgreSQL 13 or older, an endless statement outlives its service. Those releases lack `client_connection_check_interval`. |  |

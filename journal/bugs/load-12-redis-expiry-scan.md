@@ -6,3 +6,4 @@
 - **Fix:** They are indexed by their expiry times.
 - **Test:** `tests/cases/load/written_redis_keys_slow_every_request.py`
 - **Cost:** One more entry in memory for each written key that expires.
+- **Not verified:** The script has not been run to its end since the fix.
