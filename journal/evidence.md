@@ -39,11 +39,14 @@ a request, and a session's repeated earlier requests. A revised verdict starts w
   When the control alone inserts the row, production has no counterpart, so a search replaces the execution, and the missing row became the candidate's. The control's change between a replaced execution and its repetition now counts.
 - A random value on a random path, such as a coupon's code for one order in 12, failed the gate against itself in 18 of 90 simulated runs of 80 requests. When both sides take the path, no two rounds teach that value.
   It is now cleared if it has a generated shape and the control has the path in only some rounds. One of the 90 still fails, which is not diagnosed.
+- The first fix of that took every column of the table for a part of the path, so a wrong account number matched beside a random write (RECHECK-10, found by a tester, a model). The control's value must now be in the row or member that comes and goes.
+- After a stall had restarted only the candidate, its answer without the session's memory was kept as evidence, and `a_stall_of_the_serving_executor_is_no_mismatch` failed. A spare pair lacks that memory on both sides, so it cannot repeat the difference.
+  Such an execution is no evidence once the rounds have the session's earlier requests.
 
 ## What remains
 
 The counts compare only whether a side takes a rare path. Its values are compared only if both take it in one round, so a wrong amount in a row of 2% of the requests can pass (RECHECK-2,
-`engine/wrong_value_on_rare_path_passes_gate.py`).
+`engine/wrong_value_on_rare_path_passes_gate.py`). An intermittent wrong value also matches in a round in which the sides took different random paths.
 
 ## A correction of the rule
 

@@ -3,9 +3,10 @@
 use shadowtee_verdict::{Channel, DifferenceKind, Side};
 
 use crate::decision::Conditions;
-use crate::deviation::{ChangedTerm, Deviation};
+use crate::deviation::{ChangedTerm, Deviation, ValueSummary};
 use crate::profile::{Inputs, Variation};
 use crate::round::RoundResult;
+use crate::value::is_digits;
 
 /// A control that has varied in a field on other requests gets this many rounds to do so before any restart.
 pub(crate) const VARIATION_ROUND_COUNT: usize = 16;
@@ -50,17 +51,21 @@ fn is_within_change(term: &ChangedTerm, change: &ChangedTerm) -> bool {
     is_contained || overlaps && (term.is_aligned() || !change.is_aligned())
 }
 
-/// Whether `found` is a value in the member, call or row that `path` adds or removes.
+/// Whether the control's terms in `found` are in the member, call or row that `path` adds, removes or redraws.
 fn is_part_of_path(found: &Deviation, path: &Deviation) -> bool {
-    let name = match path.channel {
-        Channel::Rows => path.field.split(' ').next().unwrap_or_default(),
-        _ => &path.field,
-    };
-    let rest = found.field.strip_prefix(name);
+    let has_terms =
+        |value: &ValueSummary| found.terms.iter().all(|it| value.contains_text(&it.reference));
+    // The next round may have the path too, with another draw. A number may follow from the inputs instead.
+    let is_redrawn = path.is_at(found) && !found.terms.iter().any(|it| is_digits(&it.reference));
     path.channel == found.channel
-        && path.is_structural()
+        && (path.is_structural()
+            || is_redrawn
+                && path
+                    .terms
+                    .iter()
+                    .any(|it| found.terms.iter().any(|term| term.reference == it.reference)))
         && !found.terms.is_empty()
-        && rest.is_some_and(|rest| !rest.starts_with(char::is_alphanumeric))
+        && path.reference.iter().chain(&path.actual).any(has_terms)
 }
 
 impl ControlChanges {

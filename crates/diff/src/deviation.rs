@@ -144,6 +144,11 @@ impl ValueSummary {
         Self { hash: xxh3_64(json.as_bytes()), is_moved_key, prefix }
     }
 
+    /// Whether the start of the value has `text`.
+    pub(crate) fn contains_text(&self, text: &str) -> bool {
+        self.prefix.contains(text)
+    }
+
     /// Returns the scrubbed text that a verdict shows.
     pub(crate) fn render_text(&self, scope: &Scope) -> String {
         scrub_and_truncate(scope.masker(), &scope.masked_texts, &self.prefix, MAX_SHOWN_BYTES)

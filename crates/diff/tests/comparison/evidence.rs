@@ -287,3 +287,22 @@ fn a_service_with_a_random_value_on_a_random_path_rarely_fails_against_itself() 
     // The counts of a short run can be unbalanced by chance.
     assert!(failures.len() <= 1, "{failures:?}");
 }
+
+#[test]
+fn a_random_write_to_another_row_clears_no_wrong_number() {
+    for seed in 0..20 {
+        let count_round = create_round_counter();
+        let description =
+            Session { seed, ..Session::new() }.describe_service("POST /a", |execution| {
+                let is_first = count_round(execution) == Some(0);
+                let account = execution.select(73_000_000, 73_000_000 + u32::from(is_first));
+                let behavior = write(&[("orders", "", &format!("id=1,account={account}"))]);
+                // Values are comparable only in a round in which both sides take one path.
+                match is_first || execution.random.draw_below(2) == 0 {
+                    true => behavior,
+                    false => behavior.with_row("orders", "id=2,account=5", "id=2,account=6"),
+                }
+            });
+        assert!(description.starts_with("not_reproduced"), "seed {seed}: {description}");
+    }
+}

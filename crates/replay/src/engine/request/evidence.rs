@@ -85,7 +85,11 @@ impl RequestReplay<'_> {
         for DifferingExecution { mut execution, view, mut inputs, .. } in
             self.differing_executions.take()
         {
-            if !rounds.lacks_difference_of(comparator, &execution) {
+            // A restart or a move has left its processes without the session, which the rounds have.
+            let lacked_session = self.session.borrow().placement.is_incomplete
+                && self.needs_history.get() == Some(true)
+                && inputs.needs_history != Some(true);
+            if lacked_session || !rounds.lacks_difference_of(comparator, &execution) {
                 continue;
             }
             self.swap_inputs(&mut inputs);
