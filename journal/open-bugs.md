@@ -25,7 +25,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ENGINE-3, in part | A job that stops in the candidate passes the gate if fewer than three later executions have work for it. Fewer absences cannot be told from another phase ([the design](stopped-jobs.md)). |  |
 | ENGINE-10 | In part: a random value in place of a stored one can match after 1,024 draws if it goes only to Redis, Kafka or a masked column, where production has no counterpart. | None for this remainder |
 | ENGINE-11 | In part: a wrong choice that only one execution has can match if the control chooses at random for other requests, and its value is not in the request. | None for this remainder |
-| RECHECK-2 | A wrong value in a row or call that both versions make for a small random share of the requests can pass, since it is compared only if both make it in one round. `to_rare_path` (`diff/src/deviation.rs`) counts only the field and the direction. | `engine/wrong_value_on_rare_path_passes_gate.py` |
+| RECHECK-2 | A wrong value in a row or call that both versions make for a small random share of the requests can pass, since it is compared only if both make it in one round. An intermittent wrong value also matches in a round in which the sides took different random paths. `to_rare_path` (`diff/src/deviation.rs`) counts only the field and the direction. | `engine/wrong_value_on_rare_path_passes_gate.py` |
 | ENGINE-14 | In part: a wrong value in a job's call matches if a route has noise in the same field of that call. | None for this remainder |
 | ENGINE-13 | In part: with several partitions, a new Redis cache that serves another session's value is `state` if the key is older than 15 s, or if the control uses a provider or Redis. The gate allows 10% of those. | None for this remainder |
 | OPERATOR-3, in part | A table that is renamed, written and renamed back loses those writes if a dropped table had the temporary name, or if the last transaction began before them. `check_renames` runs only for a new name, and compares transaction IDs. |  |
