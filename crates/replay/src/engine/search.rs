@@ -20,7 +20,7 @@ use std::time::Duration;
 use shadowtee_capture::{RowChange, RowOperation, TableSchema, Timestamp};
 use shadowtee_state::{ChangeHistory, GeneratedKey, State};
 
-pub(super) use self::claims::CommitClaims;
+pub(super) use self::claims::{CommitClaims, has_committed_by};
 use self::doubts::Doubt;
 use super::patch::{TableId, identify_table};
 

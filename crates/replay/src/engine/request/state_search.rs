@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use shadowtee_diff::{Caveat, Reexecution, is_safe_method};
+use shadowtee_diff::{Caveat, OTHER_PATH_DISTANCE, Reexecution, is_safe_method};
 use shadowtee_state::ChangeHistory;
 use shadowtee_verdict::{InconclusiveReason, VerdictKind};
 
@@ -12,7 +12,7 @@ use crate::ReplayError;
 use crate::engine::commits::{CommitSearch, Counterparts, list_skipped_draws};
 use crate::engine::pair::Execution;
 use crate::engine::pool::AllowedHistory;
-use crate::engine::search::{Attempt, SearchRequest, StateSearch, View};
+use crate::engine::search::{Attempt, SearchRequest, StateSearch, View, has_committed_by};
 use crate::engine::words::list_texts;
 use crate::engine::{Engine, SessionMemory};
 
@@ -55,9 +55,14 @@ impl RequestReplay<'_> {
         outcome: &Outcome,
     ) {
         let (id, end) = (self.subject.production.capture.header.id, self.subject.get_end());
-        let indexes = &outcome.counterparts.own.indexes;
+        let (commits, latest_time) = (&outcome.counterparts.own, end + self.get_clock_error());
+        let mut indexes = commits.indexes.clone();
+        // Production took another path, as when it failed. A commit after its response is then a later request's.
+        if outcome.distance >= OTHER_PATH_DISTANCE || commits.has_unmatched_write {
+            indexes.retain(|&index| has_committed_by(history, index, latest_time));
+        }
         if !indexes.is_empty() {
-            session.claims.add_claims(history, (id, indexes), [end, end + self.get_clock_error()]);
+            session.claims.add_claims(history, (id, &indexes), [end, latest_time]);
         }
     }
 

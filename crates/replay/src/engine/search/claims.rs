@@ -15,6 +15,15 @@ struct Claim {
 #[derive(Clone, Default)]
 pub(in crate::engine) struct CommitClaims(Vec<Claim>);
 
+/// Whether the transaction at `index` may have committed by `time`.
+pub(in crate::engine) fn has_committed_by(
+    history: &ChangeHistory,
+    index: State,
+    time: Timestamp,
+) -> bool {
+    history.get_transaction(index).is_some_and(|it| it.timestamp <= time + it.time_error)
+}
+
 impl CommitClaims {
     /// Gives the transactions at `indexes` to the request `owner`, in place of any that it had. Production answered it
     /// at `answered_at`, which was at most `latest_time` on the database's clock.
@@ -26,9 +35,7 @@ impl CommitClaims {
     ) {
         self.0.retain(|claim| claim.owner != owner && claim.index >= history.first_state());
         for &index in indexes {
-            let transaction = history.get_transaction(index);
-            let is_prompt =
-                transaction.is_some_and(|it| it.timestamp <= latest_time + it.time_error);
+            let is_prompt = has_committed_by(history, index, latest_time);
             let position = self.0.partition_point(|claim| claim.index < index);
             self.0.insert(
                 position,
