@@ -4,7 +4,7 @@
 //! and other partitions can read the shared ones.
 
 mod attachment;
-mod delays;
+pub(super) mod delays;
 mod fetch;
 pub(super) mod references;
 mod shared_read;
@@ -255,12 +255,6 @@ pub(super) fn list_differences(
             differences.push((position, dated));
         }
     }
-    differences.extend(delays::list_delays(
-        comparator,
-        history,
-        (execution, effects),
-        counterparts,
-    ));
     differences
 }
 

@@ -12,6 +12,7 @@ use shadowtee_verdict::{InconclusiveReason, Side};
 
 use self::differences::SessionDifferences;
 use super::differences::Attachment;
+use super::differences::delays::DelayedWrite;
 use super::execution_reads::ExecutionReads;
 use super::fallback::SnapshotSession;
 use super::keys::SessionKeys;
@@ -67,6 +68,8 @@ pub(crate) struct SessionMemory {
     pub(super) revision_count: u64,
     /// Production's transactions that its recent requests have made.
     pub(super) claims: CommitClaims,
+    /// The candidate's recent writes that production's rows have earlier, oldest first.
+    pub(super) delayed_writes: Vec<DelayedWrite>,
     /// The signatures of those of its refused requests for which the likeliest one was wrong.
     pub(super) signatures: HashMap<CaptureId, SignatureChoice>,
     /// Whether its sides have differed after one waited for a part of an answer that is not recorded.

@@ -1,18 +1,28 @@
 //! Hides a write from its session for as long as the candidate has delayed it.
 //!
 //! Production's rows have a write that the control makes before its response. If the candidate makes it after a timer,
-//! its session's next request can miss it. Other sessions cannot rely on the order, so they keep production's rows.
+//! its session's next read can miss it. Other sessions cannot rely on the order, so they keep production's rows. So do
+//! the session's writes, because a patch lasts for a whole execution and their own timers fire after that one.
+
+use std::ops::Range;
 
 use foldhash::HashSet;
-use shadowtee_capture::{RowChange, RowOperation};
+use shadowtee_capture::{RowChange, RowOperation, Timestamp};
 use shadowtee_diff::{Comparator, EffectSelection, RowDifference};
-use shadowtee_state::{ChangeHistory, State};
+use shadowtee_state::PatchOperation;
 use shadowtee_verdict::Side;
 
-use super::{Date, DatedDifference, get_position_after};
 use crate::engine::commits::Counterparts;
 use crate::engine::pair::Execution;
-use crate::engine::patch::{Position, get_change, identify_row, split_difference};
+use crate::engine::patch::{RowPatch, get_change, identify_row, split_difference};
+
+#[derive(Clone)]
+pub(in crate::engine) struct DelayedWrite {
+    /// From its request's response to its commit.
+    pub interval: Range<Timestamp>,
+    /// What undoes it.
+    pub operations: Vec<PatchOperation>,
+}
 
 fn reverse_change(change: &RowChange) -> RowChange {
     let RowChange { table, operation, old_values, new_values } = change.clone();
@@ -24,23 +34,21 @@ fn reverse_change(change: &RowChange) -> RowChange {
     RowChange { table, operation, old_values: new_values, new_values: old_values }
 }
 
-/// Returns differences that undo each such write in the `effects` of `execution` at the response, and repeat it at its time.
-pub(super) fn list_delays(
+/// Lists those writes in the `effects` of `execution`, in their order.
+pub(in crate::engine) fn list_delayed_writes(
     comparator: &Comparator,
-    history: &ChangeHistory,
     (execution, effects): (&Execution, &EffectSelection),
     counterparts: &Counterparts,
-) -> Vec<(Position, DatedDifference)> {
+) -> Vec<DelayedWrite> {
     let late_effects = execution.timer_effects[Side::Candidate as usize].iter();
     let late_effects = Vec::from_iter(late_effects.filter_map(|effect| {
         let (_, delay) = execution.candidate_write_delays.iter().find(|it| it.0 == effect.shape)?;
         (effect.is_late && effects.contains(Side::Candidate, effect.index))
             .then_some((effect.index, *delay))
     }));
-    let Some(&last_index) = counterparts.own.indexes.last().filter(|_| !late_effects.is_empty())
-    else {
+    if late_effects.is_empty() || counterparts.own.indexes.is_empty() {
         return Vec::new();
-    };
+    }
     let round = &execution.round;
     let list_changes = |indexes| {
         let differences = comparator.list_row_differences(
@@ -61,27 +69,16 @@ pub(super) fn list_delays(
             });
     let (delayed_rows, response) =
         (&prompt_rows - &late_rows, round.production.capture.header.timestamp);
-    let commit_time = history.get_transaction(last_index).map_or(response, |it| it.timestamp);
-    let create_difference = |change, (state, state_time): (State, _), time| {
-        let date = Date::Request { state: state_time, response: time };
-        (
-            get_position_after(state, time),
-            DatedDifference::new(date, RowDifference::Extra(change), false),
-        )
-    };
-    let (mut reversals, mut repetitions) = (Vec::new(), Vec::new());
+    let mut writes = Vec::new();
     for (index, delay) in late_effects.into_iter().filter(|_| !delayed_rows.is_empty()) {
-        let time = (response + delay).max(commit_time);
-        for change in list_changes([vec![index], Vec::new()]) {
-            if delayed_rows.contains(&identify_row(&change)) {
-                reversals.push(create_difference(
-                    reverse_change(&change),
-                    (last_index + 1, commit_time),
-                    response,
-                ));
-                repetitions.push(create_difference(change, (history.find_state(time), time), time));
-            }
-        }
+        let changes = list_changes([vec![index], Vec::new()]).into_iter();
+        writes.extend(changes.filter(|it| delayed_rows.contains(&identify_row(it))).map(
+            |change| {
+                let reversal = RowDifference::Extra(reverse_change(&change));
+                let operations = RowPatch::Equal.add_difference(&reversal).list_operations();
+                DelayedWrite { interval: response..response + delay, operations }
+            },
+        ));
     }
-    reversals.into_iter().rev().chain(repetitions).collect()
+    writes
 }
