@@ -57,7 +57,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | LIMIT-4 | SMTP credentials and the parameters of `MAIL` and `RCPT` are not compared. Inferred: the sink does not record them. |  |
 | CLOCKED-9, in part | A rare wrong value in an added column can match if only a range, a join or a sum selects its row, and either 1,024 newer shared rows precede that read, or no sampled request of the route has read such a row yet. |  |
 | TIMELINE-1, in part | Exact and whole windows (`replay/src/engine/timeline.rs`) move the monotonic clock ahead of the captures and empty a short-lived cache, so a regression that needs one shows only between them. `shadowtee test` and `shadowtee replay` use only exact windows. |  |
-| CLIENT-2, in part | A write that the candidate moves behind its response matches without a change log, and so does a late write that it delays further. Only a write that the control makes before its response is hidden for the delay (`replay/src/engine/differences/delays.rs`). |  |
+| CLIENT-2, in part | A write that the candidate moves behind its response is noticed only by its session's reads, with a change log, and not after that session has moved. A late write that it delays further matches. Only a write that the control makes before its response is hidden for the delay (`replay/src/engine/differences/delays.rs`). |  |
 | TIMELINE-6, in part | If another writer updates a row during a request's provider call, a candidate that ignores the update can match. That needs an update that differs from the control's only in a time, in the digits of a text or in a masked value, before the route has reproduced one there. Another time zone or a masked input looks the same (`replay/src/engine/commits/contradictions.rs`). |  |
 | TIMELINE-7, in part | A late statement that finds no row on a later request's branch is checked only at its 1st, 16th, 256th unexplained execution and so on, and never if a poller uses the same statement. | `background/late_statement_without_effect_hides_later_ones.py` |
 | TIMELINE-10, in part | By the code, the timers that are drained at a run's end are not compared for a known job, and only by the kind of their effects if the last requests' windows were abandoned (`replay/src/engine/pool/drain.rs`). |  |
@@ -141,7 +141,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | LIMIT-9 | An intact session that begins within `idle_timeout` after a purged range is dropped as `overlay_lost`. Nothing shows that it had no earlier request. |  |
 | REPEAT-1, in part | Once a repeated session has needed the rows of its requests older than 15 s, because the service remembers their keys, the partition's repeated sessions have an append to a text twice, and a row that only the candidate inserts. `undo_writes_of_production` (`replay/src/engine/request/references.rs`) takes back only inserts and numbers. |  |
 | LOGEND-1, in part, RECHECK-6 | A row that a session inserts after the change log has ended is looked up by its values at the insert. If several such rows with equal foreign keys have been updated since, none fits, and the rest of the session is `state`. `choose_row` (`replay/src/engine/restoration/resolver.rs`) ignores the session's own later updates. | `faults/session_is_inconclusive_after_reload.py` |
-| FAULT-20 | After production has failed a write with a 503, the session can read production's value in place of the candidate's in its next inserts. In the promise check with `executors_follower_and_primary.json` and the follower, 33 probes lacked 15 such values, all just after a kill of production's database. Inferred: the failed request claims its session's next commit (`claim_commits` in `replay/src/engine/request/state_search.rs`). | `check_own_writes` of that promise check |
 | MOVE-3 | The updates that sessions share without a change log are not logged, so both sides lack them after a failover. With a migration or a rule, an engine whose change log has ended, or that has none, reads all commits since then before its first request. |  |
 | B3 | Timestamps of two hosts are ordered only within their clock errors, which grow under overload. | `requests_of_two_hosts_are_ordered_despite_asymmetric_delays` |
 | B4, in part | A session with a rotated cookie has a gap after a sole gateway's restart, after more than 8 rotations behind several gateways, and if its login was not copied (`sample_ratio` below 1 samples each cookie separately). The UI's session page and `capture export --session` show one cookie's requests. |  |
@@ -167,7 +166,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | LIMIT-5 | `GETDEL` or `GETEX` in place of a deletion or renewal that depends on a read is a mismatch. A command that finds nothing is a write, and the conditional one is never sent. |  |
 | LIMIT-6 | A stored or sent duration that a new lock lengthens is reported as a race. Inferred: the race check compares it like any other value. |  |
 | REVIEW-13 | A value in the candidate's memory that another session's request invalidates made 48 of 50 reads `not_reproduced`. Overlapping requests commit in another order than they respond, and the search for a state fills the caches of spare pairs ([the clock](capture-clock.md#order)). | `concurrency/added_cache_fails_gate_under_concurrency.py` |
-| ORDERS-1, unverified | The `orders` benchmark once had a false mismatch in about 20,000 verdicts. Since the fix of its cause, 131,408 verdicts had none, and the planned check has 200,000. [The runs](state-verification.md#the-orders-workload) used a development build. |  |
 | CORE-1 | Without a change log, a candidate that skips an insert because its process remembers another session's row fails on that session's branch. All 30 requests were `not_reproduced`. The script passed with the two-stage engine. | `replay/other_sessions_cache_is_mismatch.py` |
 | TIMELINE-8, in part | A sum of an added column can be a mismatch if a row was evicted (above 32,768 rows), or if its writer was not copied and precedes the retained states. |  |
 | PATCH-1, in part | A request that uses the table of a refused change runs on the snapshot, so its reads of other sessions' later inserts get no conclusive verdict. A required column is still refused if it has a domain, or is a date or UUID that never had a default. |  |
@@ -202,6 +200,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | REPORTED-4 | Half of the responses that echo a tokenized gRPC `float` differ from production, and are inconclusive. The token has more digits than a `float` holds. |  |
 | PUBLIC-13, in part | A draft tokenizes the whole last segment of `/items/7;jsessionid=ID`, so that request gets no verdict. A segment has only one parameter. |  |
 | RECOVERY-1, unverified | After three kills of the worker, 344 of 844 verdicts of django-oscar were inconclusive, and that run has not been repeated. One cause of such verdicts is [fixed](bugs/recovery-1-measurement-not-due.md), and the promise check has not confirmed that it was the only one. |  |
+| ORDERS-2 | In one run of the `orders` benchmark, 42 of 965 reads of a wrong added column were `not_reproduced` instead of mismatches. Not diagnosed. Each reproduced production on its first state, and three earlier runs had none. |  |
 
 ## Overload and availability
 

@@ -47,6 +47,7 @@ These runs used a development build on ten cores that other work saturated, so p
 | 700 requests/s, with the rules above | 20,353 | 0 | 7 |
 | 900 requests/s, with the rules above | 40,188 | 0 | 113 |
 | 900 requests/s, with the two fixes below, ended by its timeout at 70% of its requests | 70,867 | 0 | 0 |
+| 1,000 requests/s, with later changes of other parts of the engine | 73,346 | 0 | 42 |
 
 The search made 1,069 further executions in the first run, and 7,745 for 74,784 requests in the third. No run of the earlier
 search on the same captures gives a baseline. Traces of the second showed two causes:
@@ -56,3 +57,6 @@ search on the same captures gives a baseline. Traces of the second showed two ca
 - A read or an order needed an early state in the middle of its flight, and only the first state was tried. Most attempts followed a busy counter's
   values into the past, as if production had used a cache. Two attempts of which each reproduces the other's differing fields now give the
   split view, and values from an attempt that is worse than the best one come last.
+
+The four runs have 204,754 verdicts and no false one, which confirms the fix of ORDERS-1. The last run's 42 inconclusive verdicts are
+reads of a wrong added column that were `not_reproduced` (ORDERS-2). Each had one attempt, so the search is not their cause, which is unknown.
