@@ -206,10 +206,9 @@ An empty cell means that no test shows what is open. Most causes were read from 
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| LOAD-4, unverified | A Redis queue that another service consumes made a worker's memory grow quadratically. Sessions' versions are now bounded, and the script has not been run to its end since. | `load/redis_queue_exhausts_worker_memory.py` |
+| LOAD-4, in part | A Redis queue that another service consumes makes a worker's memory grow, to 1.1 GiB within 6,000 requests. Sessions' versions are bounded, but by an estimate and for each partition. What holds the rest is not measured. | `load/redis_queue_exhausts_worker_memory.py` |
 | LOAD-13 | A candidate's large responses can exhaust a worker's memory while spare pairs start: 3 GiB in 20 s with responses of 20 MB. `Job::estimate_size` (`replay/src/partition/dispatch.rs`) counts only production's capture. | `load/large_candidate_responses_exhaust_memory.py` |
 | LOAD-6 | One row with 4,000 updates/s slows replay to a fifth of real time, also if no request reads it. Each update in `Applier::apply_batch` (`state/src/shared/applier.rs`) visits all retained versions ([a design](execution-cost.md)). | `load/hot_row_stalls_live_run.py` |
-| LOAD-12, unverified | With 200,000 written Redis keys, each request cost 17 times the CPU time. An index replaces the suspected scan, and the script has not been run to its end since. | `load/written_redis_keys_slow_every_request.py` |
 | LIMIT-11 | A stalled change log stops verdicts for `max_lag`, 10 minutes by default, and sessions are then shed. A request waits for its state. |  |
 | FAULT-17, in part | If a second log node restarts while the first is down, workers at the end of a change log wait for the first. A restarted replica counts as caught up only once it has listed both peers' files. |  |
 | SQL-9, in part | On a private database of PostgreSQL 13 or older, an endless statement outlives its service. Those releases lack `client_connection_check_interval`. |  |
