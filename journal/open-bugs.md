@@ -29,7 +29,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ENGINE-14 | In part: a wrong value in a job's call matches if a route has noise in the same field of that call. | None for this remainder |
 | ENGINE-13 | In part: with several partitions, a new Redis cache that serves another session's value is `state` if the key is older than 15 s, or if the control uses a provider or Redis. The gate allows 10% of those. | None for this remainder |
 | OPERATOR-3, in part | A table that is renamed, written and renamed back loses those writes if a dropped table had the temporary name, or if the last transaction began before them. `check_renames` runs only for a new name, and compares transaction IDs. |  |
-| STALL-1 | Requests run on earlier rows during a stall of the change log that outlasts `replay.max_lag`, as after a promotion of the source beside its primary. The sign-off lists them, but the gate passes if other requests had their states. Replay the range after the stall. |  |
+| STALL-1 = RECHECK-14 | Requests run on earlier rows during a stall of the change log that outlasts `replay.max_lag`, as after a promotion of the source beside its primary. The sign-off lists them, but the gate passes if other requests had their states. Replay the range after the stall. | `faults/regression_during_stall_passes_gate.py` |
 | OPERATOR-5, in part | If a standby snapshot node takes over right after a restore of the controller, a generation's ID can be reused, and a live run stays on the former one. Only the host that cut a generation knows its ID. |  |
 | ADOPT-6, in part | A wrong value inside a random number, or a random value of under 8 bytes, is not read back. Nor is one in a session's rows before its newest 1,024 with own values. `find_own_column` (`own_rows.rs`) and `MAX_ROW_COUNT` (`own_identifiers.rs`). |  |
 | SQL-13, in part | Rows that are inserted in the wrong order match if their key is `GENERATED ALWAYS`, if the read also returns newer rows, or if only a write depends on the order. `try_key_order` (`request/own_values.rs`) gives only reads unused keys in each side's order. |  |
@@ -57,6 +57,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | LIMIT-4 | SMTP credentials and the parameters of `MAIL` and `RCPT` are not compared. Inferred: the sink does not record them. |  |
 | CLOCKED-9, in part | A rare wrong value in an added column can match if only a range, a join or a sum selects its row, and either 1,024 newer shared rows precede that read, or no sampled request of the route has read such a row yet. |  |
 | TIMELINE-1, in part | Exact and whole windows (`replay/src/engine/timeline.rs`) move the monotonic clock ahead of the captures and empty a short-lived cache, so a regression that needs one shows only between them. `shadowtee test` and `shadowtee replay` use only exact windows. |  |
+| RECHECK-12 | A write that the candidate delays past the session's next write overwrites that one, but the session's reads match. Inferred: an equal write ends the row's differences, also one that is dated later. | `background/delayed_write_overwrites_later_one.py` |
 | CLIENT-2, in part | A write that the candidate moves behind its response is noticed only by its session's reads, with a change log, and not after that session has moved. A late write that it delays further matches. Only a write that the control makes before its response is hidden for the delay (`replay/src/engine/differences/delays.rs`). |  |
 | TIMELINE-6, in part | If another writer updates a row during a request's provider call, a candidate that ignores the update can match. That needs an update that differs from the control's only in a time, in the digits of a text or in a masked value, before the route has reproduced one there. Another time zone or a masked input looks the same (`replay/src/engine/commits/contradictions.rs`). |  |
 | TIMELINE-7, in part | A late statement that finds no row on a later request's branch is checked only at its 1st, 16th, 256th unexplained execution and so on, and never if a poller uses the same statement. | `background/late_statement_without_effect_hides_later_ones.py` |
@@ -85,7 +86,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | TRIAL-4, in part | The gate has no limit for latency that is only waiting. Statements are not counted on a private database, or after a timer that follows the response. An increase behind a response cache is not confirmed. |  |
 | TIMERS-6 | In part: a 5xx status is cleared in a request that followed a reset of the clock if the reset causes the same status and body, even if it has a second cause. | None for this remainder |
 | TIMERS-1 | In part: `remove_surplus_job_runs` compares the rows of a start's write with a job's, but not the values or Redis keys. New since 19d0f66c. | None for this remainder |
-| TIMERS-2, in part | A missing `ROLLBACK` passes the gate if the pool closes idle connections, and a job of the service also ends its transactions by disconnecting. Nothing says whose connection was closed. |  |
+| TIMERS-2 = RECHECK-9, in part | A missing `ROLLBACK` passes the gate if the pool closes idle connections, and a job of the service also ends its transactions by disconnecting. Nothing says whose connection was closed. | `engine/disconnecting_job_hides_missing_rollback.py` |
 
 ## Sensitive values
 
@@ -175,6 +176,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ISSUER-4, RESTORE-4, in part | Calls to a stub that the candidate batches or samples are a mismatch unless the stub has `telemetry = true`, which their scripts now set. |  |
 | REDIS-1 | A value that only the candidate caches in Redis is a mismatch once a request of another partition has invalidated it. | `stores/redis_invalidation_in_other_partition.py` |
 | RECHECK-11, in part | A candidate that starts to buffer the answers of a two-way gRPC stream is a mismatch, even if no client waited for them. A capture shows order, not cause. | None |
+| RECHECK-13 | A version that delays a random share of its writes past its response mismatches itself in the session's next reads. Inferred: the candidate's one draw becomes the session's state. New since 19d0f66c, from the fixes of CLIENT-2 and CLIENT-3. | `background/randomly_delayed_write_fails_own_version.py` |
+| CLIENT-14, in part | A random choice that a session stores in Redis and reads again can be a mismatch of production's own version. Each side keeps its own draw ([why](bugs/recheck-15-random-redis-value.md)). | `stores/stored_random_choice_fails_own_version.py --redis` |
 | XID-1 | `xmin` in a response, or `txid_current()` in an update or a response, differs between the sides. Only an inserted transaction ID is mapped. | `database/transaction_id_in_response_is_blamed.py` |
 | F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. It did not reproduce: a response with 4,096 such choices was inconclusive in three runs. With 16,384, one run did not finish in 240 s. |  |
 

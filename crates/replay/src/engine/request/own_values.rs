@@ -126,8 +126,7 @@ impl RequestReplay<'_> {
                 values.any(|it| it[1] != it[2] && sent.contains(&it[0])),
             )
         };
-        let has_random_write = self.session.borrow().has_random_write
-            && (!self.has_states || execution.keys.iter().any(KeyActivity::has_access));
+        let has_random_write = self.session.borrow().has_random_write && !self.has_states;
         if !has_own_rows && !has_identifier && !has_random_write {
             return Ok(None);
         }
@@ -395,8 +394,8 @@ impl RequestReplay<'_> {
         let min_skew = if has_stream { STREAM_CLOCK_SKEW } else { Duration::ZERO };
         session.identifiers.clock_skew = round.get_next_clock_skew().max(min_skew);
         session.has_random_write = session.has_random_write
-            || (keys.iter().any(KeyActivity::has_changes)
-                || !self.has_states && round.has_control_rows())
+            || !self.has_states
+                && round.has_control_rows()
                 && self.engine.context.comparator.has_random_write(round);
     }
 
