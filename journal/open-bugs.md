@@ -140,6 +140,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | LOAD-8, in part | A session with a request whose compressed differences exceed 32 MiB is `state` after it has moved. Such differences are not logged. | `the_limit_applies_to_the_compressed_size_and_spares_the_shared_differences` shows the limit |
 | LIMIT-7, in part | A session is `state` after a patch of 128 MiB, a large object above 16 MiB, or a `TRUNCATE` of more than 16 MiB of rows that the change log does not have for both sides. Nothing bounds the memory of all sessions' patches together. |  |
 | LIMIT-9 | An intact session that begins within `idle_timeout` after a purged range is dropped as `overlay_lost`. Nothing shows that it had no earlier request. |  |
+| SQL-18, in part | In an `SQL_ASCII` database, a session's patch has escaped text in place of bytes that are not UTF-8. The worker escapes the bytes that a branch reports. |  |
 | REPEAT-1, in part | Once a repeated session has needed the rows of its requests older than 15 s, because the service remembers their keys, the partition's repeated sessions have an append to a text twice, and a row that only the candidate inserts. `undo_writes_of_production` (`replay/src/engine/request/references.rs`) takes back only inserts and numbers. |  |
 | LOGEND-1, in part, RECHECK-6 | A row that a session inserts after the change log has ended is looked up by its values at the insert. If several such rows with equal foreign keys have been updated since, none fits, and the rest of the session is `state`. `choose_row` (`replay/src/engine/restoration/resolver.rs`) ignores the session's own later updates. | `faults/session_is_inconclusive_after_reload.py` |
 | MOVE-3 | The updates that sessions share without a change log are not logged, so both sides lack them after a failover. With a migration or a rule, an engine whose change log has ended, or that has none, reads all commits since then before its first request. |  |
