@@ -179,6 +179,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | RECHECK-11, in part | A candidate that starts to buffer the answers of a two-way gRPC stream is a mismatch, even if no client waited for them. A capture shows order, not cause. | None |
 | RECHECK-13 | A version that delays a random share of its writes past its response mismatches itself in the session's next reads. Inferred: the candidate's one draw becomes the session's state. New since 19d0f66c, from the fixes of CLIENT-2 and CLIENT-3. | `background/randomly_delayed_write_fails_own_version.py` |
 | CLIENT-14, in part | A random choice that a session stores in Redis and reads again can be a mismatch of production's own version. Each side keeps its own draw ([why](bugs/recheck-15-random-redis-value.md)). | `stores/stored_random_choice_fails_own_version.py --redis` |
+| PROTOCOL-13, in part | A Redis key whose random part has several underscores can still make production's own version `not_reproduced`, as 1 of 72 requests was in one run. The key's template kept that part. | `protocols/redis_random_key_fails_own_version.py`, which fails now and then and is not listed |
+| PROTOCOL-11, in part | The sides' IDs of a Redis stream entry can differ by 1 ms, which made 1 of 20 delayed BullMQ jobs `not_reproduced` in one run. It is not diagnosed, and may be new since 18e141cc. | `protocols/bullmq_delayed_job_fails_own_version.py`, which fails now and then and is not listed |
 | XID-1 | `xmin` in a response, or `txid_current()` in an update or a response, differs between the sides. Only an inserted transaction ID is mapped. | `database/transaction_id_in_response_is_blamed.py` |
 | F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. It did not reproduce: a response with 4,096 such choices was inconclusive in three runs. With 16,384, one run did not finish in 240 s. |  |
 

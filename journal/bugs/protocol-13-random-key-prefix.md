@@ -6,3 +6,4 @@
 - **Fix:** If the rest has letters of both cases, only a prefix of common words stays.
 - **Test:** `tests/cases/protocols/redis_random_key_fails_own_version.py`, `a_template_keeps_a_prefix_unless_it_may_be_random`
 - **Cost:** Undeclared keys that differ only in an uncommon prefix before such a token share their fields.
+- **What remains:** A Redis key whose random part has several underscores can still make production's own version `not_reproduced`, as 1 of 72 requests was in one run.
