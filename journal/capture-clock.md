@@ -75,7 +75,7 @@ serving pair, and lacks the write unless the revision ends before its own verdic
 
 The timers that are pending after the last request were compared by shape, so a job that billed a hundred times the usage passed the gate if it first ran then (TIMELINE-10). The effects of each shape are now
 paired by value. No request can be repeated to show their noise, so a difference starts two new pairs, whose controls show it. The serving control is no sample for that, since
-what its requests left in memory would pass for noise. A side that merely has more effects of a shape is not blamed. Known jobs stay exempt, because their phases differ.
+what its requests left in memory would pass for noise. A side that merely has more effects of a shape is not blamed. A known job is exempt only if its last run already differed, because the sides' phases can cause that.
 
 ## Order
 

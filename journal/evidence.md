@@ -38,15 +38,27 @@ a request, and a session's repeated earlier requests. A revised verdict starts w
 - The script of ENGINE-4 still failed on 2 of 12 routes. The first guess was that the engine counts no process as new whose control has just taken another path, so that this change was not recorded. With that fixed, 1 of 12 failed.
   When the control alone inserts the row, production has no counterpart, so a search replaces the execution, and the missing row became the candidate's. The control's change between a replaced execution and its repetition now counts.
 - A random value on a random path, such as a coupon's code for one order in 12, failed the gate against itself in 18 of 90 simulated runs of 80 requests. When both sides take the path, no two rounds teach that value.
-  It is now cleared if it has a generated shape and the control has the path in only some rounds. One of the 90 still fails, which is not diagnosed.
+  It is now cleared if it has a generated shape and the control has the path in only some rounds. One of the 90 still failed, for the reason in the next section.
 - The first fix of that took every column of the table for a part of the path, so a wrong account number matched beside a random write (RECHECK-10, found by a tester, a model). The control's value must now be in the row or member that comes and goes.
 - After a stall had restarted only the candidate, its answer without the session's memory was kept as evidence, and `a_stall_of_the_serving_executor_is_no_mismatch` failed. A spare pair lacks that memory on both sides, so it cannot repeat the difference.
   Such an execution is no evidence once the rounds have the session's earlier requests.
 
-## What remains
+## Values on a rare path
 
-The counts compare only whether a side takes a rare path. Its values are compared only if both take it in one round, so a wrong amount in a row of 2% of the requests can pass (RECHECK-2,
-`engine/wrong_value_on_rare_path_passes_gate.py`). An intermittent wrong value also matches in a round in which the sides took different random paths.
+The counts compare only whether a side takes a rare path, so a wrong amount in a row of 2% of the requests passed (RECHECK-2).
+
+| Option | Result |
+|---|---|
+| Put the values into the path's hash | Rejected by reading. A value that follows from the request makes every path unique, so no count is ever balanced. |
+| More ordinary rounds | Rejected by reading. Each further round can show another rare path of the candidate, and the limit of 4 rare rounds would fail. |
+| Separate executions on the first round's inputs, of which only those on the path are kept | Chosen |
+
+A value is wrong if all samples of each side agree, and the sides differ. Six samples of each take a choice of two values for that once in 2,048 times. In simulated runs of 400 requests, all 18 with a wrong amount
+fail. With a constant, one of two and one of 1,000 amounts, at least 17 of 18 pass against themselves.
+
+- The first version also sampled a field in which the control always differs from production, for 256 rounds. It now needs a round with equal sides among the first 16.
+- The simulation of a random value on a random path then failed in 2 of 90 runs instead of 1. Both were chance, which the further executions had merely moved: the candidate took a path of 8 or 20% in more than 4
+  of 28 rounds, and the control in none. A path that the control has taken for another request now gets 64 rounds the first time.
 
 ## A correction of the rule
 

@@ -44,14 +44,17 @@ Redis has no hold for one command. `CLIENT PAUSE WRITE` gives one: both requests
 
 ## Pending checks at a failover
 
-They are lost (RACE-2). The next owner checks the first pair of each class at once, so a race passes only on a route without two further requests, as near the end of a range. No option below is built or measured.
+They were lost (RACE-2). The next owner checks the first pair of each class at once, so a race passed only on a route without two further requests, as near the end of a range. Only the last option was built.
 
 | Option | Objection |
 |---|---|
 | Fail the gate for a planned check without a result | It failed correct candidates, and was removed. |
 | Keep the cursor before the newer request of each pending check | Verdicts, and the partitions that wait for them, would wait for every check. The older request is committed by then. A check that crashes its environment would stop the partition. |
 | Replay from the oldest pending check, and discard the repeated verdicts | It lengthens each failover, and the repeated requests would add their differences a second time. |
-| Commit the pending pairs with the summary, and let the next owner check them | The most promising. It needs an engine on states before the cursor, since newer rows would make the checks skip, which can fail the gate. |
+| Commit the pending pairs, and let the next owner check them | Chosen. It needs an engine on states before the cursor, since newer rows would make the checks skip. |
+
+The pairs are an attachment of each commit, because a summary is only ever merged, and cannot forget one. That engine can need a state server of its own, so the next owner first waits a minute, or until its last
+verdict, for another check of the same class. If the engine fails, its pairs count as not checked.
 
 ## Cost
 

@@ -4,7 +4,7 @@
 - **How it showed:** A job picked the busiest courier, and passed because a route set that column at random.
 - **Cause:** Each route's noise also applied to effects without a route.
 - **Fix:** In rows and stores, only generated values and times are shared, which a job may pass on. A job's own noise is measured as before.
-- **Remains:** A route's noise in a call still applies to a job's call.
-- **Test:** `a_routes_random_choice_excuses_no_job_but_its_generated_identifier_does` in `crates/diff/tests/comparison/effects.rs`,
+- **Second fix:** Calls were exempt, because nothing measured a job's noise in them. Two processes of the control now show that too.
+- **Test:** `a_routes_random_choice_excuses_no_job_but_its_generated_identifier_does` and the test after it in `crates/diff/tests/comparison/effects.rs`,
   and `tests/cases/engine/noise_of_route_excuses_wrong_job.py`
 - **Cost:** By reading, one more execution for a request whose late write has a short random value.

@@ -4,6 +4,6 @@
 - **How it showed:** A route without a database was reported as leaving a transaction open.
 - **Cause:** The fix of TIMERS-2 counted every write that was open at the response and ended in a disconnect. The sides' jobs are
   not in phase.
-- **Fix:** The candidate gets up to 24 further windows. If it abandons another write without a request, the first was a job's. So
-  a missing `ROLLBACK` behind an idle timeout is missed in a service that also has such a job.
+- **Fix:** The candidate gets up to 24 further windows. If it abandons another write without a request, the first was a job's.
+  [RECHECK-9](recheck-9-job-hides-missing-rollback.md) narrowed that to a write with the same statement.
 - **Test:** `tests/cases/engine/job_that_closes_connection_fails_gate.py`

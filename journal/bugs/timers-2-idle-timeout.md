@@ -7,5 +7,4 @@
   backend has exited. Such a transaction counts as left open if it was open at the response. A late `ROLLBACK`, and a connection
   that is closed before any timer, do not. Counting every end without a commit would have blamed those.
 - **Test:** `tests/cases/timers/idle_timeout_hides_missing_rollback.py`. No test covers a private database.
-- **What remains:** It is missed if a job of the service also ends its transactions by disconnecting (RECHECK-9).
 - **Cost:** A private database gets one more query for each step while a write is open.

@@ -33,6 +33,10 @@ pub unsafe fn count_statement(execution: &Execution) {
     STATEMENT.set(counters);
 }
 
+pub fn get_statement() -> Option<&'static StatementCounters> {
+    STATEMENT.get()
+}
+
 /// Notes that the current statement, or a function that it calls, writes or locks rows.
 pub fn record_write() {
     if let Some(counters) = STATEMENT.get() {

@@ -4,7 +4,7 @@ use core::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 
 use crate::connection::{self, Role, with_lock};
 use crate::error::require_fallback;
-use crate::layout::{BranchMemory, FallbackReason, Log, MAX_ENTRY_COUNT};
+use crate::layout::{BranchMemory, FallbackReason, Log, MAX_ENTRY_COUNT, StatementCounters};
 use crate::log::{Entry, Kind};
 use crate::support::{Call, ProcessCell, export_sql_function};
 use crate::tuples::TupleId;
@@ -25,6 +25,8 @@ pub struct Execution {
 /// The execution of the current transaction, once that has used the branch.
 static EXECUTION: ProcessCell<Option<Execution>> = ProcessCell::new(None);
 static FIRST_ENTRY_INDEX: ProcessCell<Option<u32>> = ProcessCell::new(None);
+/// The statement that has made that entry.
+static FIRST_WRITER: ProcessCell<Option<&StatementCounters>> = ProcessCell::new(None);
 static HAS_REPORTED_ENTRIES: ProcessCell<bool> = ProcessCell::new(false);
 static IS_SERIALIZABLE: ProcessCell<bool> = ProcessCell::new(false);
 static LAST_STATEMENT_ID: ProcessCell<i64> = ProcessCell::new(0);
@@ -155,6 +157,7 @@ impl Execution {
             let index = self.log.push_entry(entry);
             if index.is_some() && FIRST_ENTRY_INDEX.get().is_none() {
                 FIRST_ENTRY_INDEX.set(index);
+                FIRST_WRITER.set(costs::get_statement());
                 self.branch.open_write_count.fetch_add(1, Release);
             }
             Some(index)
@@ -199,6 +202,9 @@ pub fn end_transaction(has_committed: bool) {
     let branch = execution.branch;
     with_lock(branch, || {
         if execution.is_current() {
+            if let Some(statement) = FIRST_WRITER.get().filter(|_| is_abandoned) {
+                statement.abandoned_write_count.fetch_add(1, Release);
+            }
             branch.abandoned_write_count.fetch_add(is_abandoned.into(), Release);
             branch.commit_count.fetch_add(is_reported.into(), Release);
             branch.open_write_count.fetch_sub(is_write.into(), Release);

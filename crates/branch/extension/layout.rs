@@ -197,6 +197,8 @@ pub struct StatementCounters {
     pub execution_count: AtomicU64,
     pub row_count: AtomicU64,
     pub may_write: AtomicU8,
+    /// Those of [`BranchMemory::abandoned_write_count`] whose first write it has made.
+    pub abandoned_write_count: AtomicU32,
     pub text: Array<AtomicU8, MAX_TEXT_BYTES>,
 }
 
@@ -206,6 +208,7 @@ impl StatementCounters {
         self.execution_count.store(0, Relaxed);
         self.row_count.store(0, Relaxed);
         self.may_write.store(0, Relaxed);
+        self.abandoned_write_count.store(0, Relaxed);
         self.text.clear();
         self.text.push_bytes(text);
     }

@@ -17,6 +17,8 @@ pub struct StatementCost {
     pub row_count: u64,
     /// Whether it writes or locks the rows that it finds, even if it has found none.
     pub may_write: bool,
+    /// How many transactions whose first write it made have been aborted by a disconnect.
+    pub abandoned_write_count: u32,
 }
 
 impl Extension {
@@ -28,6 +30,7 @@ impl Extension {
             execution_count: counters.execution_count.load(Relaxed),
             row_count: counters.row_count.load(Relaxed),
             may_write: counters.may_write.load(Relaxed) != 0,
+            abandoned_write_count: counters.abandoned_write_count.load(Relaxed),
         })
     }
 }

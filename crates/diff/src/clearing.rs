@@ -143,6 +143,7 @@ pub(crate) fn may_be_rare_path(
     let variation = conditions.profile.get_variation(conditions.route, &found.field);
     let rounds = results.iter().filter(|it| it.candidate.iter().any(|other| other.is_at(found)));
     (found.terms.is_empty() || variation != Some(Variation::Random))
+        && !result.is_from_path_samples
         && !result.input_fields.contains(&found.field)
         && rounds.count() <= MAX_RARE_ROUND_COUNT
 }
@@ -179,6 +180,9 @@ pub(crate) fn find_clearance(
     if !conditions.can_blame || !has_reference(result, found, results) || is_single_failure {
         return Some(Clearance::RecordedCause);
     }
+    if result.is_from_path_samples {
+        return None;
+    }
     if result.repeated_fields.contains(&found.field) {
         return Some(Clearance::CorrectedInput);
     }
@@ -195,16 +199,23 @@ pub(crate) fn find_clearance(
     let paths = (result.candidate.iter()).filter(|it| {
         it.is_structural() && conditions.profile.is_unstable(conditions.route, &it.field)
     });
-    let mut deviations = [found].into_iter().chain(paths);
-    if deviations.clone().any(|it| does_control_vary(it, conditions)) {
+    // A value depends on the path only if the control's has changed too.
+    let may_depend_on_path =
+        found.terms.is_empty() || conditions.control_changes.list_changes(found).next().is_some();
+    if does_control_vary(found, conditions)
+        || may_depend_on_path && paths.clone().any(|it| does_control_vary(it, conditions))
+    {
         return Some(Clearance::ControlVariation);
     }
     let is_rare_path = |it: &Deviation| {
         conditions.profile.is_rare_path(conditions.route, &it.to_rare_path(Side::Candidate))
             && may_be_rare_path(result, it, results, conditions)
     };
-    (results.len() >= VARIATION_ROUND_COUNT && deviations.any(is_rare_path))
-        .then_some(Clearance::RarePath)
+    let has_rare_path = match may_be_rare_path(result, found, results, conditions) {
+        true => is_rare_path(found) || found.terms.is_empty() && paths.clone().any(is_rare_path),
+        false => paths.clone().any(is_rare_path),
+    };
+    (results.len() >= VARIATION_ROUND_COUNT && has_rare_path).then_some(Clearance::RarePath)
 }
 
 /// Whether `found` is an effect, or a part of the response in which the request's first execution has differed.

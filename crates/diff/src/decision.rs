@@ -1,6 +1,6 @@
 //! Decides a verdict from the rounds of one request. It is a pure function of its arguments.
 
-use shadowtee_verdict::{Channel, DifferenceKind, InconclusiveReason};
+use shadowtee_verdict::{Channel, DifferenceKind, InconclusiveReason, Side};
 
 use crate::clearing::{ControlChanges, VARIATION_ROUND_COUNT, is_shown_first, list_unexplained};
 use crate::deviation::Deviation;
@@ -386,12 +386,17 @@ fn check_evidence(results: &[RoundResult], conditions: Conditions) -> Option<Dec
         profile.does_control_vary(route, &found.field)
             || found.is_structural() && found.channel != Channel::Response
     };
+    let is_known = deviations.clone().any(|found| is_shown_first(found, conditions))
+        && deviations.clone().all(|found| profile.is_intermittent(route, &found.field));
+    // A path of 10% is too frequent to be rare, and the control omits it in 28 rounds once in 20 times.
+    let is_control_path = |found| profile.has_other_side(route, found, Side::Candidate);
     let warm_round_count = match deviations.clone().any(may_vary) {
+        true if !is_known && deviations.all(is_control_path) => {
+            MAX_ROUND_COUNT - NOISY_MISMATCH_PROCESS_COUNT
+        }
         true => VARIATION_ROUND_COUNT,
         false => 0,
     };
-    let is_known = deviations.clone().any(|found| is_shown_first(found, conditions))
-        && deviations.all(|found| profile.is_intermittent(route, &found.field));
     let new_process_count = results.iter().filter(|result| result.has_new_processes).count();
     let is_measured = results.len() >= warm_round_count
         && (is_known || new_process_count >= NOISY_MISMATCH_PROCESS_COUNT);

@@ -66,13 +66,9 @@ impl Deviation {
     }
 
     /// Whether a request's noise here excuses a job's value too. A job may pass on what a request has generated.
-    /// It has no reason to share a request's short random number or word, and its own are measured in the stores.
+    /// It has no reason to share a request's short random number or word, and its own are measured.
     pub(crate) fn may_be_passed_on(&self) -> bool {
-        self.channel.is_captured()
-            || self
-                .terms
-                .iter()
-                .all(|term| self.is_generated(term) || Time::parse(&term.actual).is_some())
+        self.terms.iter().all(|term| self.is_generated(term) || Time::parse(&term.actual).is_some())
     }
 
     /// Whether `term` has a value that no cache or counter would hold.

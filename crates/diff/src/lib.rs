@@ -57,7 +57,7 @@ pub use input::{
 pub use pair::decode_jwt_claims;
 pub use profile::SharedProfile;
 pub use race::{ExcusedFields, RaceAnalysis, Trial};
-pub use reexecution::{Caveat, Measuring, Reexecution, ReplacedExecution};
+pub use reexecution::{Caveat, Measuring, PathSamples, Reexecution, ReplacedExecution};
 pub use round::{
     EffectSelection, OTHER_PATH_DISTANCE, OTHER_STATUS_DISTANCE, Round, RowAgreement,
     SessionIdentifiers,

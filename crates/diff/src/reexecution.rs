@@ -1,5 +1,6 @@
 //! Collects the rounds of one request until they decide its verdict.
 
+mod path_values;
 mod rare_paths;
 mod replaced;
 
@@ -11,6 +12,7 @@ use shadowtee_verdict::{
     Comparison, DifferenceKind, Disposition, InconclusiveReason, Suspect, VerdictKind,
 };
 
+pub use self::path_values::PathSamples;
 pub use self::replaced::ReplacedExecution;
 use crate::cause::assign_causes;
 use crate::clearing::{ControlChanges, list_unexplained};
@@ -226,11 +228,13 @@ impl Reexecution {
                         inputs,
                         Some(self.rounds.len()),
                     );
-                } else if self.has_requested_processes && requests_processes {
+                } else if self.has_requested_processes
+                    && requests_processes
+                    && deviations.iter().any(Deviation::is_structural)
+                {
                     // The engine takes no process for a new one whose control has just taken another path.
-                    let paths =
-                        Vec::from_iter(deviations.iter().filter(|it| it.is_structural()).cloned());
-                    self.control_changes.add_deviations(&paths, inputs, Some(self.rounds.len()));
+                    let index = Some(self.rounds.len());
+                    self.control_changes.add_deviations(&deviations, inputs, index);
                 }
                 scope.learn_variations(
                     &deviations,

@@ -102,7 +102,7 @@ impl EffectSelection {
 }
 
 /// The deviations of a round that the profile does not explain.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct RoundResult {
     /// Between production and the control.
     pub(crate) reference: Vec<Deviation>,
@@ -122,6 +122,8 @@ pub(crate) struct RoundResult {
     pub(crate) input_fields: Vec<String>,
     /// Whether it is of a spare pair's execution that is none of the request's rounds.
     pub(crate) is_replaced_repetition: bool,
+    /// Whether each side has had the values of `candidate` whenever it took one rare path.
+    pub(crate) is_from_path_samples: bool,
     /// The fields in which the sides of a replaced execution differ again on its inputs.
     pub(crate) repeated_fields: Vec<String>,
     /// Whether it makes no difference to the rows and messages which path the control took.
@@ -198,6 +200,11 @@ impl Round {
             Some(duration) if self.is_clock_exact => duration.min(waiting_time),
             Some(duration) => duration,
         };
+        self.get_span_tolerance(duration)
+    }
+
+    fn get_span_tolerance(&self, duration: Duration) -> TimeTolerance {
+        let clock_skew = self.identifiers.clock_skew;
         // A round starts while production's request was in flight.
         let capture = &self.production.capture;
         let end = capture.header.timestamp;
@@ -231,25 +238,53 @@ impl Round {
 
     /// The rows come first, because their keys explain values in the messages.
     pub(crate) fn compare_sides(&self, scope: &Scope) -> Findings {
-        let Self { production, control, candidate, .. } = self;
-        let mut pair = self.create_pair(scope, Relation::Sides);
-        pair.compare_rows(control.list_rows(), candidate.list_rows());
         let latency = self.virtual_latencies.map(|[left, right]| left.max(right));
-        let effect_tolerance =
-            std::mem::replace(&mut pair.time_tolerance, self.get_time_tolerance(latency));
+        let tolerances = [latency, self.virtual_duration].map(|it| self.get_time_tolerance(it));
+        self.compare_with_control(scope, self, tolerances)
+    }
+
+    /// Compares the candidate with the control of the round `other`.
+    fn compare_with_control(
+        &self,
+        scope: &Scope,
+        other: &Self,
+        [response_tolerance, effect_tolerance]: [TimeTolerance; 2],
+    ) -> Findings {
+        let (control, candidate) = (&other.control, &self.candidate);
+        let mut pair = self.create_pair(scope, Relation::Sides);
+        pair.time_tolerance = effect_tolerance;
+        pair.compare_rows(control.list_rows(), candidate.list_rows());
+        pair.time_tolerance = response_tolerance;
         pair.compare_responses(&control.outcome, &candidate.outcome);
         pair.time_tolerance = effect_tolerance;
         pair.compare_calls(
-            production.get_calls_of(&control.effects),
-            production.get_calls_of(&candidate.effects),
+            other.production.get_calls_of(&control.effects),
+            self.production.get_calls_of(&candidate.effects),
         );
         pair.compare_writes(&control.effects, &candidate.effects);
         pair.findings
     }
 
+    /// Returns where the candidate differs from the control of the round `other`, which has equal inputs, except by noise.
+    pub(crate) fn compare_across(&self, scope: &Scope, other: &Self) -> Vec<Deviation> {
+        let longer = if self.virtual_duration >= other.virtual_duration { self } else { other };
+        let tolerance = match self.virtual_duration.and(other.virtual_duration) {
+            Some(_) => longer.get_span_tolerance(longer.virtual_duration.unwrap_or_default()),
+            None => TimeTolerance::Everywhere,
+        };
+        let mut findings = self.compare_with_control(scope, other, [tolerance; 2]);
+        scope.remove_side_noise(&mut findings, Inputs::Equal, None, ReuseCheck::Skipped);
+        findings.deviations
+    }
+
     /// Returns where the control differs from its execution in the `earlier` round.
     pub(crate) fn compare_repetition(&self, scope: &Scope, earlier: &Self) -> Vec<Deviation> {
-        let (left, right) = (&earlier.control, &self.control);
+        self.compare_side(scope, Side::Control, earlier)
+    }
+
+    /// Returns where `side` differs from its execution in the `earlier` round.
+    pub(crate) fn compare_side(&self, scope: &Scope, side: Side, earlier: &Self) -> Vec<Deviation> {
+        let (left, right) = (earlier.get_observation(side), self.get_observation(side));
         let mut pair = self.create_pair(scope, Relation::Repetitions);
         if !self.is_clock_exact || !earlier.is_clock_exact || earlier.input_id != self.input_id {
             pair.time_tolerance = TimeTolerance::Everywhere;
@@ -342,6 +377,7 @@ impl Round {
             restored_count: 0,
             control_only,
             is_replaced_repetition: false,
+            is_from_path_samples: false,
             repeated_fields: Vec::new(),
             noise: candidate.noise,
             production,

@@ -2,14 +2,41 @@
 
 use foldhash::HashSet;
 use shadowtee_capture::{RowOperation, Timestamp};
+use shadowtee_verdict::Channel;
 
 use crate::channel::Calls;
+use crate::clearing::ControlChanges;
 use crate::comparator::Comparator;
+use crate::deviation::Deviation;
 use crate::identifier::{KeyMap, SessionState};
 use crate::input::{CallAnswer, Effect, ObservedCall};
 use crate::pair::{Findings, Pair, Relation, TimeTolerance};
 use crate::profile::{Inputs, ReuseCheck};
 use crate::scope::Scope;
+
+/// Compares the calls among `effects`, whatever has answered them.
+fn compare_unowned_calls(pair: &mut Pair, effects: [&[Effect]; 2]) {
+    let calls = effects.map(|effects| {
+        Vec::from_iter(effects.iter().filter_map(Effect::as_call).map(|call| {
+            let (request, answer) = (call.request.clone(), CallAnswer::Unanswered);
+            Effect::Call(ObservedCall { request, answer })
+        }))
+    });
+    let [left, right] = calls.each_ref().map(|it| Calls { recordings: &[], effects: Some(it) });
+    pair.compare_calls(left, right);
+}
+
+/// Returns where the `effects` of two starts, or of two runs of a job, differ.
+fn compare_runs(scope: &Scope, effects: [&[Effect]; 2]) -> Vec<Deviation> {
+    let session = SessionState::default();
+    let mut pair = Pair::new(scope, Relation::Repetitions, &session);
+    pair.time_tolerance = TimeTolerance::Everywhere;
+    let [left, right] = effects.map(|effects| effects.iter().flat_map(Effect::as_rows));
+    compare_unowned_calls(&mut pair, effects);
+    pair.compare_writes(effects[0], effects[1]);
+    pair.compare_rows(left, right);
+    pair.findings.deviations
+}
 
 impl Comparator {
     /// Learns the values of a job that are generated identifiers on both `sides`.
@@ -17,7 +44,7 @@ impl Comparator {
         self.learn_from_effects(sides.map(std::slice::from_ref), timestamp, false);
     }
 
-    /// Learns which values vary between the transactions of two starts of the control. Returns whether any does.
+    /// Learns which values vary between the effects of two starts of the control. Returns whether any does.
     pub fn learn_from_startups(&self, startups: [&[Effect]; 2], timestamp: Timestamp) -> bool {
         self.learn_from_effects(startups, timestamp, true)
     }
@@ -28,21 +55,42 @@ impl Comparator {
         timestamp: Timestamp,
         learns_any_value: bool,
     ) -> bool {
-        let (scope, session) = (Scope::new(&self.settings, "", timestamp), SessionState::default());
-        let mut pair = Pair::new(&scope, Relation::Repetitions, &session);
-        pair.time_tolerance = TimeTolerance::Everywhere;
-        let [left, right] = effects.map(|effects| effects.iter().flat_map(Effect::as_rows));
-        pair.compare_writes(effects[0], effects[1]);
-        pair.compare_rows(left, right);
+        let scope = Scope::new(&self.settings, "", timestamp);
+        let mut deviations = compare_runs(&scope, effects);
+        // A cache decides how many calls there are, and that says nothing about the values of the other effects.
+        deviations.retain(|it| it.channel != Channel::Calls || !it.is_structural());
         // A process that repeats its own random value would make that look like a choice from a small set.
         let mut seen_terms = HashSet::default();
-        pair.findings.deviations.retain(|deviation| {
+        deviations.retain(|deviation| {
             let terms = deviation.terms.iter().map(|it| [it.reference.clone(), it.actual.clone()]);
             deviation.terms.is_empty()
                 || seen_terms.insert((deviation.field.clone(), Vec::from_iter(terms)))
         });
-        scope.learn_variations(&pair.findings.deviations, Inputs::Equal, learns_any_value);
-        !pair.findings.deviations.is_empty()
+        scope.learn_variations(&deviations, Inputs::Equal, learns_any_value);
+        !deviations.is_empty()
+    }
+
+    /// Whether `effect` differs from one of `runs` only by noise, and in values that vary among `control_runs`. All
+    /// of them have one shape.
+    pub fn is_run_of_job<'a>(
+        &self,
+        effect: &Effect,
+        mut runs: impl Iterator<Item = &'a Effect>,
+        control_runs: &[&Effect],
+        timestamp: Timestamp,
+    ) -> bool {
+        let scope = Scope::new(&self.settings, "", timestamp);
+        let compare = |runs: [&Effect; 2]| compare_runs(&scope, runs.map(std::slice::from_ref));
+        let mut changes = ControlChanges::default();
+        for pair in control_runs.windows(2) {
+            changes.add_deviations(&compare([pair[0], pair[1]]), Inputs::Equal, None);
+        }
+        runs.any(|run| {
+            let mut findings =
+                Findings { deviations: compare([run, effect]), ..Findings::default() };
+            scope.remove_side_noise(&mut findings, Inputs::Different, None, ReuseCheck::Skipped);
+            findings.deviations.iter().all(|found| changes.has_variation(found, true))
+        })
     }
 
     /// Like [`Self::pair_effects`], for the net change of each side's transactions. Each side must have one.
@@ -82,14 +130,8 @@ impl Comparator {
             (Effect::Write(_), Effect::Write(_)) => {
                 pair.compare_writes(std::slice::from_ref(control), std::slice::from_ref(candidate));
             }
-            (Effect::Call(left), Effect::Call(right)) => {
-                let [left, right] = [left, right].map(|call| {
-                    let (request, answer) = (call.request.clone(), CallAnswer::Unanswered);
-                    [Effect::Call(ObservedCall { request, answer })]
-                });
-                let [left, right] = [&left, &right]
-                    .map(|effects| Calls { recordings: &[], effects: Some(effects) });
-                pair.compare_calls(left, right);
+            (Effect::Call(_), Effect::Call(_)) => {
+                compare_unowned_calls(&mut pair, [control, candidate].map(std::slice::from_ref));
             }
             _ => return false,
         }

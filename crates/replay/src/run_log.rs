@@ -175,17 +175,25 @@ impl RunLog {
         slot: Slot,
         range: TimeRange,
     ) -> Result<Vec<Record>, ReplayError> {
+        let is_shared =
+            |kind| matches!(kind, CaptureKind::ContextFreeCall | CaptureKind::UncorrelatedCall);
+        self.fetch_slot_records(slot, range, is_shared).await
+    }
+
+    /// Returns the records that a reader of `slot` gets in `range`, and whose kind `is_selected`.
+    pub async fn fetch_slot_records(
+        &self,
+        slot: Slot,
+        range: TimeRange,
+        is_selected: impl Fn(CaptureKind) -> bool,
+    ) -> Result<Vec<Record>, ReplayError> {
         let slots = SlotRange { start: slot.index(), end: slot.index() + 1 };
         let mut reader = self.client.create_reader(slots, range);
         let mut records = Vec::new();
         while !reader.is_finished() {
             let chunk = retry_call(async || reader.read_chunk().await).await?;
-            records.extend(chunk.records.into_iter().filter(|record| {
-                matches!(
-                    record.header.kind,
-                    CaptureKind::ContextFreeCall | CaptureKind::UncorrelatedCall
-                )
-            }));
+            records
+                .extend(chunk.records.into_iter().filter(|record| is_selected(record.header.kind)));
         }
         Ok(records)
     }

@@ -54,7 +54,8 @@ impl RaceSummary {
         }
     }
 
-    pub(crate) fn merge(&mut self, other: &Self) {
+    /// Adds the results of `other`.
+    pub fn merge(&mut self, other: &Self) {
         self.checked_count += other.checked_count;
         self.skipped_count += other.skipped_count;
         self.planned_write_count += other.planned_write_count;

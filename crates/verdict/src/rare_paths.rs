@@ -48,6 +48,14 @@ impl PathCounts {
         } += 1;
     }
 
+    /// Whether the other side than `side` has had the path in any request.
+    pub fn has_other_side(self, side: Side) -> bool {
+        match side {
+            Side::Candidate => self.control > 0,
+            Side::Control => self.candidate > 0,
+        }
+    }
+
     fn merge(&mut self, other: &Self) {
         self.candidate += other.candidate;
         self.control += other.control;

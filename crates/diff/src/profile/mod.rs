@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
-use shadowtee_verdict::{DifferenceKind, PathCounts, RarePath};
+use shadowtee_verdict::{DifferenceKind, PathCounts, RarePath, Side};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use self::choices::ChoiceBalance;
@@ -88,6 +88,10 @@ struct FieldProfile {
     has_varied: bool,
     /// Only the entry for the name of a [`RarePath`] has any.
     rare_path_counts: PathCounts,
+    /// In how many requests the sides' first executions have differed here by a path that both take.
+    path_request_count: u64,
+    /// Whether the candidate has other values on that path.
+    has_wrong_path: bool,
     /// Whether the candidate has differed here in only some rounds, and restarts showed no such control.
     is_intermittent: bool,
     /// Whether the candidate has had production's value with two sets of inputs, and the control with neither.
@@ -216,6 +220,34 @@ impl Profile {
         self.update_field(route, &path.format_name(), |it| {
             it.rare_path_counts.add_request(path.side)
         });
+    }
+
+    /// Whether the other side alone has taken the path in some request that `side` takes in `deviation`.
+    pub fn has_other_side(&self, route: &str, deviation: &Deviation, side: Side) -> bool {
+        self.get_field(route, &deviation.to_rare_path(side).format_name())
+            .is_some_and(|it| it.rare_path_counts.has_other_side(side))
+    }
+
+    /// Counts a request in which one of `sides` has left the usual path at `deviation`, if the other side has done so in
+    /// another request. Returns whether to compare the values on that path.
+    pub fn count_path_request(
+        &mut self,
+        route: &str,
+        deviation: &Deviation,
+        sides: &[Side],
+    ) -> bool {
+        let mut is_due = false;
+        if sides.iter().any(|&side| self.has_other_side(route, deviation, side)) {
+            self.update_field(route, &deviation.field, |field| {
+                field.path_request_count += 1;
+                is_due = field.path_request_count.is_power_of_two() && !field.has_wrong_path;
+            });
+        }
+        is_due
+    }
+
+    pub fn record_wrong_path(&mut self, route: &str, field: &str) {
+        self.update_field(route, field, |field| field.has_wrong_path = true);
     }
 
     pub fn is_intermittent(&self, route: &str, field: &str) -> bool {

@@ -4,6 +4,7 @@ use super::Reexecution;
 use crate::clearing::find_clearance;
 use crate::comparator::Comparator;
 use crate::decision::Conditions;
+use crate::deviation::Deviation;
 use crate::profile::Inputs;
 use crate::round::{Round, RoundResult};
 use crate::scope::Scope;
@@ -17,10 +18,24 @@ pub struct ReplacedExecution {
     pub is_serving: bool,
     /// A further execution on its inputs.
     pub repetition: Option<Round>,
+    /// Present if its sides are from two rounds, in which they took one rare path.
+    path_deviations: Option<Vec<Deviation>>,
 }
 
 impl ReplacedExecution {
+    /// Returns it without a repetition.
+    pub fn new(round: Round, is_serving: bool) -> Self {
+        Self { round, is_serving, repetition: None, path_deviations: None }
+    }
+
+    pub(super) fn from_path_samples(round: Round, deviations: Vec<Deviation>) -> Self {
+        Self { path_deviations: Some(deviations), ..Self::new(round, true) }
+    }
+
     pub(super) fn assess(&self, scope: &Scope) -> RoundResult {
+        if let Some(candidate) = self.path_deviations.clone() {
+            return RoundResult { candidate, is_from_path_samples: true, ..Default::default() };
+        }
         let repeated = self.repetition.iter().flat_map(|round| round.assess(scope).candidate);
         let repeated_fields = repeated.map(|found| found.field).collect();
         RoundResult {

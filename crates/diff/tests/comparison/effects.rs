@@ -176,3 +176,36 @@ fn a_routes_random_choice_excuses_no_job_but_its_generated_identifier_does() {
         assert_eq!(session.comparator.pair_effects(keys, [&candidate, &control], time), expected);
     }
 }
+
+#[test]
+fn a_routes_random_choice_in_a_call_excuses_no_job_but_the_jobs_own_does() {
+    let mut session = Session::new();
+    let send = |courier| respond_ok("{}").with_call("POST /jobs", &format!("courier={courier}"));
+    for _ in 0..40 {
+        session.describe_service("POST /a", |it| send(11 + it.random.draw_below(3)));
+    }
+    let calls = session.build_production(build_request("POST /a", ""), send(11)).calls;
+    let [control, candidate] = [11, 13].map(|courier| send(courier).observe(&calls).effects);
+    let time = CAPTURE_TIME.parse().unwrap();
+    let is_paired = || {
+        session.comparator.pair_effects(&mut KeyMap::default(), [&candidate[0], &control[0]], time)
+    };
+    assert!(!is_paired());
+    session.comparator.learn_from_startups([&control, &candidate], time);
+    assert!(is_paired());
+}
+
+#[test]
+fn a_write_is_a_run_of_a_job_only_with_the_values_that_all_runs_have() {
+    let update = |values: &str| {
+        let row = format!("id=1,{values}");
+        Effect::Transaction(write(&[("jobs", "id=1,state=idle,label=none", &row)]).rows)
+    };
+    let runs = ["state=done,label=first", "state=done,label=second"].map(update);
+    let (comparator, time) = (Session::new().comparator, CAPTURE_TIME.parse().unwrap());
+    for (values, expected) in [("state=done,label=ninth", true), ("state=void,label=first", false)]
+    {
+        let is_run = comparator.is_run_of_job(&update(values), runs.iter(), &runs.each_ref(), time);
+        assert_eq!(is_run, expected, "{values}");
+    }
+}

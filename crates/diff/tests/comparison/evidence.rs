@@ -235,7 +235,8 @@ fn decide_with_replaced_execution(amounts: [[u32; 2]; 2]) -> VerdictKind {
         .map(|it| execute(&mut session, it, Repetition::default()));
     let mut rounds =
         Reexecution::from_first_execution(&session.comparator, first, Vec::new(), Measuring::IfDue);
-    let execution = ReplacedExecution { round, is_serving: true, repetition: Some(repetition) };
+    let mut execution = ReplacedExecution::new(round, true);
+    execution.repetition = Some(repetition);
     rounds.add_replaced_execution(&session.comparator, execution);
     while let Some(repetition) = rounds.get_repetition() {
         let round = execute(&mut session, [700; 2], repetition);
@@ -303,6 +304,68 @@ fn a_random_write_to_another_row_clears_no_wrong_number() {
                     false => behavior.with_row("orders", "id=2,account=5", "id=2,account=6"),
                 }
             });
+        assert!(description.starts_with("not_reproduced"), "seed {seed}: {description}");
+    }
+}
+
+/// Whether the gate passes a run of 400 requests, of which a random 2% get a voucher with the amount of `get_amount`.
+fn passes_with_vouchers(seed: u64, get_amount: impl Fn(Execution) -> usize) -> bool {
+    let (mut session, mut summary) = (Session { seed, ..Session::new() }, RunSummary::default());
+    for _ in 0..400 {
+        summary.add(&session.compare_service("POST /a", |execution| {
+            let (amount, has_voucher) =
+                (get_amount(execution), execution.random.draw_below(50) == 0);
+            let behavior = write(&[("orders", "", "id=1")]);
+            match (seed % 3, has_voucher) {
+                (0, true) => behavior.with_row("vouchers", "", &format!("id=1,amount={amount}")),
+                (1, true) => respond_ok(&format!(r#"{{"voucher":{{"amount":{amount}}}}}"#)),
+                (2, _) => {
+                    let amount = if has_voucher { amount } else { 0 };
+                    write(&[("orders", "", &format!("id=1,discount={amount}"))])
+                }
+                (1, false) => respond_ok("{}"),
+                _ => behavior,
+            }
+        }));
+    }
+    let reasons = summary.count_inconclusive_reasons();
+    let count = reasons.get(&InconclusiveReason::NotReproduced).copied().unwrap_or(0);
+    summary.verdicts.mismatches == 0
+        && count <= summary.rare_paths.count_explained_requests("POST /a")
+}
+
+#[test]
+fn a_wrong_value_on_a_rare_path_of_both_sides_fails_the_gate() {
+    let seeds = (0..18).filter(|&seed| passes_with_vouchers(seed, |it| it.select(500, 50_000)));
+    assert_eq!(Vec::from_iter(seeds), [0; 0]);
+}
+
+#[test]
+fn a_constant_or_random_value_on_a_rare_path_passes_against_itself() {
+    for value_count in [1, 2, 1000] {
+        let get_amount = |it: Execution| 500 + it.random.fork(1).draw_below(value_count);
+        let seeds = Vec::from_iter((0..18).filter(|&seed| !passes_with_vouchers(seed, get_amount)));
+        // The counts of a short run can be unbalanced by chance.
+        assert!(seeds.len() <= 1, "{value_count}: {seeds:?}");
+    }
+}
+
+#[test]
+fn a_wrong_amount_in_a_round_with_different_random_paths_is_no_match() {
+    for seed in 0..20 {
+        let mut session = Session { seed, ..Session::new() };
+        let execute = |has_audit_row: bool, amount: u32| {
+            let behavior = write(&[("orders", "", &format!("id=1,amount={amount}"))]);
+            if has_audit_row { behavior.with_row("audits", "", "id=1") } else { behavior }
+        };
+        for _ in 0..20 {
+            session.describe_service("POST /a", |it| execute(it.random.draw_below(2) == 0, 700));
+        }
+        let count_round = create_round_counter();
+        let description = session.describe_service("POST /a", |it| match count_round(it) {
+            Some(0) => execute(it.select(false, true), it.select(700, 70)),
+            _ => execute(it.random.draw_below(2) == 0, 700),
+        });
         assert!(description.starts_with("not_reproduced"), "seed {seed}: {description}");
     }
 }

@@ -3,10 +3,11 @@
 //! In production, a later request on that connection would commit it. On a branch it fails after the next reset,
 //! so no round shows its rows.
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use shadowtee_state::Branch;
 use shadowtee_verdict::{Side, UncomparedKind};
 
+use super::costs::list_statements;
 use super::executor::{Executor, SideResult};
 use super::pair::ExecutorPair;
 use super::timer_effects::compute_shape;
@@ -23,6 +24,15 @@ impl Executor {
 
     pub fn count_abandoned_writes(&self) -> u32 {
         self.instance.stores.branches.iter().map(Branch::count_abandoned_writes).sum()
+    }
+
+    /// Returns those counts by the hash of each transaction's first write. A private database reports none.
+    fn count_abandoned_statements(&self) -> HashMap<u64, u32> {
+        let mut counts = HashMap::default();
+        for statement in list_statements(&self.instance) {
+            *counts.entry(statement.hash).or_default() += statement.abandoned_write_count;
+        }
+        counts
     }
 
     /// Whether the service has not ended such a transaction of its last execution, which had `result`. A pool that
@@ -70,12 +80,18 @@ impl ExecutorPair {
                 return Ok(false);
             }
         }
-        // A job that ends its transactions by disconnecting does so again without a request.
+        // A job that ends its transactions by disconnecting does so again without a request, with the same statement.
         if !candidate.has_open_write() {
-            let abandoned_count = candidate.count_abandoned_writes();
+            let (abandoned_count, statement_counts) =
+                (candidate.count_abandoned_writes(), candidate.count_abandoned_statements());
             for _ in 0..JOB_WINDOW_COUNT {
                 run_window(side, WindowPlan::for_extension(settings.call_window)).await?;
-                if candidate.count_abandoned_writes() > abandoned_count {
+                let new_counts = candidate.count_abandoned_statements();
+                let unrepeated =
+                    statement_counts.iter().filter(|it| new_counts.get(it.0) == Some(it.1));
+                if candidate.count_abandoned_writes() > abandoned_count
+                    && Some(unrepeated.map(|it| it.1).sum()) <= side.prompt_abandoned_count
+                {
                     return Ok(false);
                 }
             }

@@ -192,11 +192,24 @@ impl Session {
         let mut rounds =
             Reexecution::from_first_execution(&self.comparator, round, caveats, Measuring::IfDue);
         rounds.check_production_values(&self.comparator, logged_rows.iter());
-        let mut round_count = 1;
-        while let Some(repetition) = rounds.get_repetition() {
-            let round = execute_round(self, round_count, repetition);
-            rounds.add_round(&self.comparator, round);
-            round_count += 1;
+        let first_input_id = self.counters.input_id;
+        let finish_rounds = |session: &mut Self, rounds: &mut Reexecution| {
+            while let Some(repetition) = rounds.get_repetition() {
+                let round = execute_round(session, rounds.count_rounds() as usize, repetition);
+                rounds.add_round(&session.comparator, round);
+            }
+        };
+        finish_rounds(self, &mut rounds);
+        if let Some(mut samples) = rounds.sample_path(&self.comparator) {
+            let last_input_id = std::mem::replace(&mut self.counters.input_id, first_input_id);
+            while samples.needs_round() {
+                let round = self.execute_round(production, service, Repetition::default());
+                let round = Round { identifiers: identifiers.clone(), ..round };
+                samples.add_round(&self.comparator, round);
+            }
+            self.counters.input_id = last_input_id;
+            rounds.add_path_samples(&self.comparator, samples);
+            finish_rounds(self, &mut rounds);
         }
         rounds.record_failure(&self.comparator);
         rounds

@@ -65,11 +65,16 @@ pub(super) async fn remove_surplus_job_runs(
     remove_equal_effects(context, startups, time);
     let unequal_shapes = &collect_shapes(&startups[0]) & &collect_shapes(&startups[1]);
     let surplus_shapes = &job_shapes - &unequal_shapes;
-    let runs = Vec::from_iter(jobs.iter().flatten().chain(&other_startups[control]));
     let is_run = |effect: &Effect| {
         let shape = compute_shape(effect);
-        let mut runs = runs.iter().filter(|run| compute_shape(run) == shape);
-        surplus_shapes.contains(&shape) && runs.any(|run| have_equal_targets(effect, run))
+        let has_shape = |run: &&Effect| compute_shape(run) == shape;
+        let control_runs = other_startups[control].iter().chain(&jobs[control]);
+        let control_runs = Vec::from_iter(control_runs.filter(has_shape));
+        let candidate_runs = jobs[Side::Candidate as usize].iter().filter(has_shape);
+        let runs = control_runs.iter().copied().chain(candidate_runs);
+        let runs = runs.filter(|run| have_equal_targets(effect, run));
+        surplus_shapes.contains(&shape)
+            && context.comparator.is_run_of_job(effect, runs, &control_runs, time)
     };
     startups.iter_mut().for_each(|effects| effects.retain(|effect| !is_run(effect)));
     Ok(())

@@ -16,8 +16,18 @@ const REQUESTS_PER_MIXED_CHECK: u64 = 200;
 const TRIALS_PER_MIXED_CHECK: u64 = 4;
 const MAX_CLASS_COUNT: usize = 1 << 16;
 
-/// The sorted routes of two requests, and whether those conflict.
-pub(super) type Class = ([RouteKey; 2], bool);
+/// What two requests have in common. Each is sampled separately, so that a frequent one hides no rare one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Relation {
+    Unrelated,
+    /// They write one stored row, or are writes with one target and body.
+    Conflict,
+    /// Both name a row that one of them writes. The other takes another path, and has this status.
+    Contest(u16),
+}
+
+/// The sorted routes of two requests, and their relation.
+pub(super) type Class = ([RouteKey; 2], Relation);
 
 #[derive(Default)]
 struct ClassCounts {
@@ -113,7 +123,7 @@ impl Drop for CheckCounter {
 mod tests {
     use super::*;
 
-    const CLASS: Class = ([1, 1], false);
+    const CLASS: Class = ([1, 1], Relation::Unrelated);
 
     fn count_checks(counter: &mut CheckCounter, pair_count: usize) -> usize {
         (0..pair_count).filter_map(|_| counter.count_pair(CLASS)).count()

@@ -10,7 +10,7 @@ use std::rc::{Rc, Weak};
 use foldhash::HashMap;
 use shadowtee_capture::{Slot, Timestamp};
 
-use super::counts::{CheckCounter, Class, GROWTH_FACTOR};
+use super::counts::{CheckCounter, Class, GROWTH_FACTOR, Relation};
 use crate::routes::RouteKey;
 
 /// A check of one route gets a simultaneous trial for this many pairs of its class, up to a limit.
@@ -31,6 +31,13 @@ pub(super) struct Features {
     pub interval: Range<Timestamp>,
     /// Hashes of the stored rows that it wrote, and of its target and body if it is a write.
     pub conflict_hashes: Vec<u64>,
+    /// Hashes of the words in its target and body, if it is a write.
+    pub word_hashes: Vec<u64>,
+    /// Those of them that identify a row that it wrote.
+    pub row_word_hashes: Vec<u64>,
+    /// A hash of the tables that it wrote, and of the operations.
+    pub write_shape: u64,
+    pub status: u16,
     /// Hashes of the parts of the request.
     pub input_hashes: Vec<u64>,
     pub byte_count: usize,
@@ -44,6 +51,7 @@ pub(super) trait Sample {
 pub(super) struct Plan<T> {
     /// In the order in which they were added.
     pub samples: [Rc<T>; 2],
+    pub class: Class,
     /// How many checks of its class have preceded it.
     pub check_index: u32,
 }
@@ -67,7 +75,37 @@ impl Features {
         let has_overlapped = own.start < others.end && others.start < own.end;
         let has_conflict = self.conflict_hashes.iter().any(|it| other.conflict_hashes.contains(it));
         let is_independent = self.slot != other.slot && (self.route == other.route || has_conflict);
-        (has_overlapped || is_independent).then(|| (self.sort_routes(other), has_conflict))
+        let contests = [self.find_contest(other), other.find_contest(self)].into_iter().flatten();
+        let relation = match has_conflict {
+            true => Relation::Conflict,
+            false => contests.max().unwrap_or(Relation::Unrelated),
+        };
+        (has_overlapped || is_independent).then(|| (self.sort_routes(other), relation))
+    }
+
+    fn count_contested_words(&self, winner: &Self) -> usize {
+        winner.row_word_hashes.iter().filter(|it| self.word_hashes.contains(it)).count()
+    }
+
+    /// Returns their relation if this request may have lost a row to `winner`.
+    fn find_contest(&self, winner: &Self) -> Option<Relation> {
+        let has_lost = match self.route == winner.route {
+            true => self.write_shape != winner.write_shape,
+            false => self.status >= 400,
+        };
+        (has_lost && self.count_contested_words(winner) > 0)
+            .then_some(Relation::Contest(self.status))
+    }
+
+    /// Ranks `other` among the partners with `relation`.
+    fn rank_partner(&self, other: &Self, relation: Relation) -> (usize, usize) {
+        let word_count = match relation {
+            Relation::Contest(_) => {
+                self.count_contested_words(other) + other.count_contested_words(self)
+            }
+            _ => 0,
+        };
+        (word_count, self.count_different_inputs(other))
     }
 
     /// A request that gets the other's value shows that only if the values differ.
@@ -111,13 +149,27 @@ impl<T: Sample> Planner<T> {
         partners.sort_by_key(|partner| partner.0);
         for partners in partners.chunk_by(|left, right| left.0 == right.0) {
             let Some(check_index) = self.counter.count_pair(partners[0].0) else { continue };
+            let class @ (_, relation) = partners[0].0;
             let rank =
-                |it: &&Rc<T>| sample.get_features().count_different_inputs(it.get_features());
+                |it: &&Rc<T>| sample.get_features().rank_partner(it.get_features(), relation);
             let partner = partners.iter().map(|it| &it.1).max_by_key(rank).expect("it has one");
-            plans.push(Plan { samples: [partner.clone(), sample.clone()], check_index });
+            plans.push(Plan { samples: [partner.clone(), sample.clone()], class, check_index });
         }
         self.store_sample(sample);
         plans
+    }
+
+    /// Returns the check of the two recent samples that `is_selected` gives each index, if they are a pair.
+    pub fn create_plan(
+        &self,
+        is_selected: impl Fn(usize, &T) -> bool,
+        check_index: u32,
+    ) -> Option<Plan<T>> {
+        let [older, newer] =
+            [0, 1].map(|index| self.samples.iter().find(|it| is_selected(index, it)).cloned());
+        let samples = [older?, newer?];
+        let class = samples[1].get_features().classify_pair(samples[0].get_features())?;
+        Some(Plan { samples, class, check_index })
     }
 
     /// Lists the recent samples.

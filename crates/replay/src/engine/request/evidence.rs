@@ -11,6 +11,7 @@ use crate::engine::pair::Execution;
 use crate::engine::pool::AllowedHistory;
 use crate::engine::search::View;
 use crate::engine::window::WindowPlan;
+use crate::profile::attribute_to;
 use crate::request::PreparedRequest;
 
 /// What an execution gets from its [`RequestReplay`], beside its view.
@@ -49,7 +50,7 @@ impl RequestReplay<'_> {
             return;
         }
         executions.push(DifferingExecution {
-            execution: ReplacedExecution { round: round.clone(), is_serving, repetition: None },
+            execution: ReplacedExecution::new(round.clone(), is_serving),
             view: view.clone(),
             inputs: Inputs {
                 identifiers: self.identifiers.clone(),
@@ -75,7 +76,7 @@ impl RequestReplay<'_> {
     }
 
     /// Adds the kept executions to `rounds`, which are those of `best`. One with a further difference is repeated on
-    /// its own inputs, which shows whether those are the cause.
+    /// its own inputs, which shows whether those are the cause. Then compares the values on a rare path, if that is due.
     pub(super) async fn add_kept_differences(
         &mut self,
         rounds: &mut Reexecution,
@@ -103,6 +104,12 @@ impl RequestReplay<'_> {
         if rounds.get_repetition().is_some() {
             Box::pin(self.repeat_rounds(rounds, best)).await?;
         }
-        Ok(())
+        let Some(mut samples) = rounds.sample_path(comparator) else { return Ok(()) };
+        while samples.needs_round() {
+            let execution = self.execute_on_spare_pair(&best.view, 0, AllowedHistory::Any);
+            samples.add_round(comparator, attribute_to("path_samples", execution).await?.round);
+        }
+        rounds.add_path_samples(comparator, samples);
+        Box::pin(self.repeat_rounds(rounds, best)).await
     }
 }

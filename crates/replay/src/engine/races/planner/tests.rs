@@ -12,6 +12,10 @@ fn create_features(route: RouteKey, session: u64, interval: Range<u64>) -> Featu
         slot: Slot::from_hash(session),
         interval: Timestamp(interval.start)..Timestamp(interval.end),
         conflict_hashes: Vec::new(),
+        word_hashes: Vec::new(),
+        row_word_hashes: Vec::new(),
+        write_shape: 0,
+        status: 200,
         input_hashes: Vec::new(),
         byte_count: 100,
     }
@@ -81,4 +85,18 @@ fn trials_are_a_small_share_of_many_requests_even_if_each_check_of_two_routes_is
     }
     assert!(total_count < 4000, "{total_count}");
     assert_eq!(max_simultaneous_count, 27);
+}
+
+#[test]
+fn the_first_refused_claim_is_checked_with_the_request_that_got_its_row() {
+    let mut planner = Planner::new(CheckCounter::default());
+    for session in 0..100 {
+        let (word_hashes, row_word_hashes) = (vec![session], vec![session]);
+        let features = create_features(1, session, session..session + 1);
+        planner.add_sample(Features { word_hashes, row_word_hashes, write_shape: 1, ..features });
+    }
+    let features = create_features(1, 100, 100..101);
+    let plans = planner.add_sample(Features { word_hashes: vec![97], status: 409, ..features });
+    let slots = Vec::from_iter(plans.iter().map(|it| it.samples.each_ref().map(|it| it.slot)));
+    assert_eq!(slots, [[97, 100].map(Slot::from_hash)]);
 }
