@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use shadowtee_capture::{Epoch, RunId, SlotRange, Timestamp};
 use shadowtee_config::{
     CompareConfig, CompareRule, DatabaseConfig, EgressConfig, ReplayConfig, ServiceConfig,
@@ -46,6 +46,7 @@ pub struct RunSpec {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mismatches_of: Option<RunId>,
     /// `[replay]`
+    #[serde(deserialize_with = "deserialize_replay_config")]
     pub replay: ReplayConfig,
     /// `[egress]`
     pub egress: EgressConfig,
@@ -53,6 +54,15 @@ pub struct RunSpec {
     pub database: Option<DatabaseConfig>,
     /// `[compare]`
     pub compare: CompareConfig,
+}
+
+/// Skips the removed settings that the stored runs of earlier releases have.
+fn deserialize_replay_config<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<ReplayConfig, D::Error> {
+    let mut settings = serde_json::Map::deserialize(deserializer)?;
+    settings.retain(|key, _| !["max_lanes", "reorder_window"].contains(&key.as_str()));
+    ReplayConfig::deserialize(settings).map_err(serde::de::Error::custom)
 }
 
 impl RunSpec {

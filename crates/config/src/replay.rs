@@ -26,12 +26,6 @@ pub struct ReplayConfig {
     pub sandboxes_per_shard: u16,
     /// With 1, a partition starts one request at a time. All other values have the same effect.
     pub concurrency: usize,
-    /// Has no effect. Configurations and stored runs of earlier releases have it.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub max_lanes: Option<usize>,
-    /// The same.
-    #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
-    pub reorder_window: Option<Duration>,
     /// A session ends after this long without a request.
     #[serde(with = "humantime_serde")]
     pub idle_timeout: Duration,
@@ -95,8 +89,6 @@ impl Default for ReplayConfig {
             executor_count: 1,
             sandboxes_per_shard: 0,
             concurrency: 32,
-            max_lanes: None,
-            reorder_window: None,
             idle_timeout: Duration::from_mins(30),
             max_age: Duration::from_hours(12),
             call_window: Duration::from_secs(5),

@@ -46,8 +46,6 @@ pub enum Caveat {
 pub enum Measuring {
     /// If few requests have failed in one of the fields so far.
     IfDue,
-    /// Yes.
-    Always,
     /// No.
     Never,
 }
@@ -164,11 +162,6 @@ impl Reexecution {
                 found.terms.iter().any(|term| term.actual.bytes().any(|it| it.is_ascii_digit()))
                     && !profile.does_control_vary(&self.route, &found.field)
             })
-    }
-
-    /// Whether it spends restarts on a control that does not reproduce production.
-    pub fn is_measuring(&self) -> bool {
-        self.is_measuring
     }
 
     /// Whether the candidate has done all that the control did in some round.
@@ -377,7 +370,7 @@ impl Reexecution {
             Measuring::IfDue => {
                 self.results.iter().flat_map(|result| &result.reference).any(is_due)
             }
-            measuring => measuring == Measuring::Always,
+            Measuring::Never => false,
         };
         if self.is_reproduced() && self.results.len() > 1 {
             let deviations = self.results.iter().flat_map(|result| &result.reference);

@@ -4,10 +4,10 @@ use std::collections::{BTreeSet, HashMap};
 
 use serde::Serialize;
 use shadowtee_capture::DropReason;
-use shadowtee_cluster::{RunReport, RunState};
+use shadowtee_cluster::RunState;
 use shadowtee_config::GateConfig;
 use shadowtee_diff::matches_pattern;
-use shadowtee_verdict::{InconclusiveReason, MAX_ROUTE_COUNT, OVERFLOW_KEY, Side};
+use shadowtee_verdict::{InconclusiveReason, MAX_ROUTE_COUNT, OVERFLOW_KEY, Side, Stage};
 
 use crate::acceptance::format_toml_pattern;
 use crate::uncompared::format_missing_waivers;
@@ -60,15 +60,11 @@ impl Check {
 }
 
 impl Gate {
-    pub(crate) fn evaluate(report: &Report, results: &RunReport, input: ReportInput) -> Self {
+    pub(crate) fn evaluate(report: &Report, input: ReportInput) -> Self {
         let is_unaccepted = |refusal: &&Refusal| refusal.accepted_reason.is_none();
         let other_refusals = report.list_other_refusals();
         let mut checks = vec![
-            Check::new(
-                "comparisons",
-                check_comparisons(report, input)
-                    .or_else(|| check_recordings(report, results, input)),
-            ),
+            Check::new("comparisons", check_comparisons(report, input)),
             Check::new(
                 "refusals",
                 other_refusals.iter().filter(is_unaccepted).map(describe_refusal),
@@ -184,6 +180,13 @@ fn describe_interruption(report: &Report) -> Option<String> {
 }
 
 fn check_comparisons(report: &Report, input: ReportInput) -> Option<String> {
+    if has_concurrent_replay(report) {
+        return Some(format!(
+            "an earlier release replayed this run, with checks that no longer support a release; replay its \
+             range with `run start --range-of {}`",
+            report.run.id
+        ));
+    }
     if report.verdicts.conclusive() == 0 {
         return Some("no request has a conclusive verdict".into());
     }
@@ -236,39 +239,13 @@ fn check_comparisons(report: &Report, input: ReportInput) -> Option<String> {
     })
 }
 
-/// Only a control tells the candidate's extra call from a dropped one, or shows that it omits a dropped one.
-/// In a stored run without one, the two counts must.
-fn check_recordings(report: &Report, results: &RunReport, input: ReportInput) -> Option<String> {
-    if input.run.spec.control.is_some() {
-        return None;
-    }
-    // The policy omits those routes on purpose.
-    let undeclared_counts =
-        results.masking_drops.values().map(|drops| drops.get(DropReason::UndeclaredRoute));
-    let dropped_call_count = results.dropped_call_count;
-    let lost_call_count = dropped_call_count.saturating_sub(undeclared_counts.sum());
-    let count_incomplete = |route: &RouteReport| {
-        route.inconclusive_reasons.get(&InconclusiveReason::IncompleteRecording).copied()
-    };
-    let incomplete_count: u64 = report.routes.iter().filter_map(count_incomplete).sum();
-    let required_routes =
-        report.routes.iter().filter(|route| !is_optional_route(route, &input.compare.gate));
-    let unseen_ratio = lost_call_count.saturating_sub(incomplete_count) as f64
-        / report.ledger.copied.max(1) as f64;
-    let deviation =
-        if required_routes.filter_map(count_incomplete).sum::<u64>() > dropped_call_count {
-            "make extra calls"
-        } else if (1.0 - unseen_ratio).max(0.0) < input.compare.gate.min_compared_ratio {
-            "omit calls"
-        } else {
-            return None;
-        };
-    Some(format!(
-        "{} requests are incomplete_recording and {} of production's calls were dropped, so the candidate \
-         may {deviation}; replay the range with a control",
-        format_count(incomplete_count),
-        format_count(dropped_call_count)
-    ))
+/// Whether the run has a trace of the releases through aca739b5, which replayed sessions concurrently.
+fn has_concurrent_replay(report: &Report) -> bool {
+    report.run.control.is_none()
+        || report.stages.contains_key(&Stage::Concurrent)
+        || report.stages.values().sum::<u64>() < report.verdicts.conclusive()
+        || report.inconclusive_reasons.contains_key(&InconclusiveReason::Budget)
+        || report.routes.iter().any(|route| route.unreproduced != Default::default())
 }
 
 fn is_optional_route(route: &RouteReport, config: &GateConfig) -> bool {
@@ -278,13 +255,6 @@ fn is_optional_route(route: &RouteReport, config: &GateConfig) -> bool {
 /// Checks everything but the route's differences.
 fn check_route(route: &RouteReport, has_counts: bool, config: &GateConfig) -> Check {
     let mut failures = Vec::from_iter(route.race_check.list_failures());
-    if route.has_concurrency_regression && failures.is_empty() {
-        failures.push(format!(
-            "concurrency regression: the candidate alone differed under concurrency in {} requests, the control in {}",
-            format_count(route.unreproduced.candidate),
-            format_count(route.unreproduced.control)
-        ));
-    }
     let increases = route.list_cost_increases().filter(|it| it.waiver_reason.is_none());
     failures.extend(increases.map(|increase| increase.describe()));
     let is_optional = !has_counts || is_optional_route(route, config);
@@ -293,12 +263,6 @@ fn check_route(route: &RouteReport, has_counts: bool, config: &GateConfig) -> Ch
     if let count @ 1.. = count.saturating_sub(route.rare_path_count) {
         failures.push(format!(
             "the candidate alone differed in {} requests, and nothing has explained that (not_reproduced)",
-            format_count(count)
-        ));
-    }
-    if let Some(count) = count_verdicts(InconclusiveReason::Budget).filter(|_| !is_optional) {
-        failures.push(format!(
-            "{} requests were not executed again (budget); replay the range with `run start --range-of`",
             format_count(count)
         ));
     }

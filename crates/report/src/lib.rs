@@ -8,7 +8,6 @@ mod baseline;
 mod blocks;
 mod calibration;
 mod causes;
-mod concurrency;
 mod cost;
 mod evidence;
 mod findings;

@@ -17,7 +17,6 @@ use shadowtee_verdict::{
 use crate::acceptance::{Acceptances, rule_accepts};
 use crate::calibration::propose_changes;
 use crate::causes::{SortedGroups, describe_status_change, sort_groups};
-use crate::concurrency::is_concurrency_regression;
 use crate::cost::{MetricReport, describe_route_cost};
 use crate::inconclusive::list_inconclusive_causes;
 use crate::races::{RaceCheck, get_race_location};
@@ -153,12 +152,11 @@ pub struct RouteReport {
     pub missing_state_count: u64,
     /// Those of them for which no later replay is known to have it.
     pub lost_state_count: u64,
-    /// Its differences that appeared only under concurrency.
+    /// Its differences that appeared only under concurrency, in a run of release aca739b5 or earlier.
     pub unreproduced: UnreproducedCounts,
     /// What forced overlaps of its requests have shown.
     pub race_check: RaceCheck,
-    /// Whether it has a race that is not accepted, or significantly more `unreproduced` differences of the
-    /// candidate than of the control.
+    /// Whether it has a race that is not accepted.
     pub has_concurrency_regression: bool,
     /// Its inconclusive verdicts by reason.
     pub inconclusive_reasons: BTreeMap<InconclusiveReason, u64>,
@@ -203,12 +201,7 @@ impl Performance {
 }
 
 impl RouteReport {
-    fn new(
-        route: &str,
-        summary: &RouteSummary,
-        cost: Option<&RouteCost>,
-        has_control: bool,
-    ) -> Self {
+    fn new(route: &str, summary: &RouteSummary, cost: Option<&RouteCost>) -> Self {
         let [cold_candidate, cold_control] =
             cost.map(|it| it.cold_latencies.clone()).unwrap_or_default();
         Self {
@@ -220,8 +213,7 @@ impl RouteReport {
             lost_state_count: 0,
             unreproduced: summary.unreproduced,
             race_check: RaceCheck::default(),
-            has_concurrency_regression: has_control
-                && is_concurrency_regression(summary.unreproduced),
+            has_concurrency_regression: false,
             inconclusive_reasons: summary.inconclusive_reasons.clone(),
             rare_path_count: 0,
             production: Performance::new(&summary.production, &LatencyHistogram::default()),
@@ -259,14 +251,14 @@ impl Report {
         let SortedGroups { causes, accepted, unattributed } = sort_groups(summary, &acceptances);
         // The policy was valid when the run started.
         let policy = Policy::parse_stored(&run.policy.text).unwrap_or_default();
-        let mut routes = list_routes(&policy, summary, run.spec.control.is_some());
+        let mut routes = list_routes(&policy, summary);
         for route in &mut routes {
             if let Some(cost) = summary.costs.get(&route.route) {
                 route.cost = describe_route_cost(&route.route, cost, &compare.gate.waivers);
             }
             if let Some(checks) = summary.race_checks.get(&route.route) {
                 route.race_check = RaceCheck::new(&route.route, checks, &acceptances);
-                route.has_concurrency_regression |= route.race_check.list_failures().count() > 0;
+                route.has_concurrency_regression = route.race_check.list_failures().count() > 0;
             }
         }
         let mut stages = BTreeMap::new();
@@ -314,7 +306,7 @@ impl Report {
             policy,
             masked_inputs,
         };
-        report.gate = Gate::evaluate(&report, results, input);
+        report.gate = Gate::evaluate(&report, input);
         report
     }
 }
@@ -376,12 +368,12 @@ fn describe_run(run: &Run, summary: &RunSummary) -> RunDescription {
 }
 
 /// Returns the compared routes, and the routes of the policy that match none of them.
-fn list_routes(policy: &Policy, summary: &RunSummary, has_control: bool) -> Vec<RouteReport> {
+fn list_routes(policy: &Policy, summary: &RunSummary) -> Vec<RouteReport> {
     let (mut routes, mut compared_methods) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
     for (route, counts) in &summary.routes {
         routes.push(RouteReport {
             rare_path_count: summary.rare_paths.count_explained_requests(route),
-            ..RouteReport::new(route, counts, summary.costs.get(route), has_control)
+            ..RouteReport::new(route, counts, summary.costs.get(route))
         });
         if let Some((method, template)) = route.split_once(' ') {
             compared_methods.entry(template).or_default().push(method);
@@ -389,14 +381,12 @@ fn list_routes(policy: &Policy, summary: &RunSummary, has_control: bool) -> Vec<
     }
     // A check can be committed before the verdicts of its requests.
     let checked = summary.race_checks.keys().filter(|route| !summary.routes.contains_key(*route));
-    routes.extend(
-        checked.map(|route| RouteReport::new(route, &Default::default(), None, has_control)),
-    );
+    routes.extend(checked.map(|route| RouteReport::new(route, &Default::default(), None)));
     for (method, template) in policy.list_routes(Direction::Inbound) {
         let mut methods = compared_methods.get(template).into_iter().flatten();
         if !methods.any(|compared| matches_pattern(method, compared)) {
             let route = format!("{method} {template}");
-            routes.push(RouteReport::new(&route, &RouteSummary::default(), None, has_control));
+            routes.push(RouteReport::new(&route, &RouteSummary::default(), None));
         }
     }
     routes

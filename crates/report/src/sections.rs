@@ -28,7 +28,6 @@ pub(crate) fn build_sections(report: &Report, max_row_count: usize) -> Vec<Block
     add_section(&mut blocks, "Uncompared effects", vec![build_uncompared_effects(report)]);
     add_section(&mut blocks, "Cost of a request", build_cost_blocks(report));
     add_section(&mut blocks, "Race check", build_race_blocks(report));
-    add_section(&mut blocks, "Differences under concurrency", build_unreproduced(report));
     add_section(
         &mut blocks,
         "Refused destinations",
@@ -186,27 +185,6 @@ fn build_uncompared_effects(report: &Report) -> Block<'_> {
         ]
     });
     build_table(&["kind", "name", "side", "count", "waiver"], rows)
-}
-
-fn build_unreproduced(report: &Report) -> Vec<Block<'_>> {
-    let routes = report.routes.iter().filter(|route| route.unreproduced != Default::default());
-    let rows = Vec::from_iter(routes.map(|route| {
-        let counts = route.unreproduced;
-        let result = match route.has_concurrency_regression {
-            true => "concurrency regression",
-            false if report.run.control.is_none() => "not tested without a control",
-            false => "not significant",
-        };
-        let counts = [counts.candidate, counts.control, counts.both].map(format_count);
-        [route.route.clone()].into_iter().chain(counts).chain([result.into()]).collect()
-    }));
-    if rows.is_empty() {
-        return Vec::new();
-    }
-    let note =
-        "Requests that differed from production under concurrency, and not when executed alone.";
-    let headers = &["route", "candidate only", "control only", "both", "result"];
-    vec![Block::Paragraph(note.into()), build_table(headers, rows)]
 }
 
 fn build_inconclusive_causes(report: &Report) -> Vec<Block<'_>> {

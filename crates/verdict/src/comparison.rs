@@ -21,7 +21,7 @@ define_reasons! {
 define_reasons! {
     /// The execution of a request that decided its verdict.
     Stage {
-        /// The request was replayed concurrently with other sessions.
+        /// Release aca739b5 or an earlier one replayed the request concurrently with other sessions.
         Concurrent = "concurrent",
         /// The request was executed alone, on production's rows of that moment.
         PointInTime = "point_in_time",
@@ -79,7 +79,7 @@ impl From<Verdict> for Comparison {
             used_rules: Vec::new(),
             schema_changes: Vec::new(),
             evidence: None,
-            stage: Stage::Concurrent,
+            stage: Stage::PointInTime,
             relies_on_rule: false,
             cost: None,
             rare_paths: Vec::new(),

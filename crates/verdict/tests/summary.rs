@@ -29,6 +29,8 @@ fn build_comparison(index: u64, route: &str, field: Option<&str>) -> Comparison 
         candidate: Some(Measurement { latency: Duration::from_micros(index), is_error: false }),
         noise: vec![(Channel::Response, "body.created_at".into())],
         used_rules: vec!["ignore body.debug".into()],
+        // As in the stored summaries.
+        stage: Stage::Concurrent,
         evidence: Some(Default::default()),
         ..verdict.into()
     }

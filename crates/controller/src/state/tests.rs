@@ -411,8 +411,8 @@ fn restores_a_checkpoint_of_format_1() {
     state.restore([b"\x01", &include_bytes!("checkpoint-v1.json")[..]].concat().into()).unwrap();
     assert_eq!(state.generations[0].timestamp, at_hour(10));
     assert_eq!(state.runs[&RunId(1)].spec.candidate.name, "v2");
-    let replay = serde_json::to_value(&state.runs[&RunId(1)].spec.replay).unwrap();
-    assert_eq!(replay["reorder_window"], "100ms");
+    // The stored settings include the removed `reorder_window`.
+    assert_eq!(state.runs[&RunId(1)].spec.replay.sandboxes_per_shard, 1);
     assert_eq!(state.iter_open_partitions().count(), 2);
     assert_eq!(start_run(&mut state, 7, None, None), Ok(1));
     assert_eq!(start_run(&mut state, 8, Some(10), Some(20)), Ok(2));

@@ -143,9 +143,9 @@ fn telemetry_is_waived_by_its_declaration_and_listed_in_the_sign_off_report() {
 }
 
 #[test]
-fn one_request_whose_difference_is_unexplained_or_unexamined_fails_the_gate() {
-    use shadowtee_verdict::InconclusiveReason::{Budget, NotReproduced, State};
-    for (reason, is_passing) in [(State, true), (NotReproduced, false), (Budget, false)] {
+fn one_request_whose_difference_is_unexplained_fails_the_gate() {
+    use shadowtee_verdict::InconclusiveReason::{NotReproduced, State};
+    for (reason, is_passing) in [(State, true), (NotReproduced, false)] {
         let mut results = build_results(100);
         let route = results.summary.routes.keys().next().unwrap().clone();
         let mut comparison = build_comparison(1, &route, Vec::new());
@@ -156,16 +156,24 @@ fn one_request_whose_difference_is_unexplained_or_unexamined_fails_the_gate() {
 }
 
 #[test]
-fn without_a_control_the_incomplete_recordings_must_correspond_to_dropped_calls() {
-    use shadowtee_verdict::InconclusiveReason::IncompleteRecording;
-    for (dropped_call_count, is_passing) in [(0, false), (1, true), (5, true), (50, false)] {
-        let mut results = build_results(100);
-        (results.run.spec.control, results.dropped_call_count) = (None, dropped_call_count);
-        let route = results.summary.routes.keys().next().unwrap().clone();
-        let mut comparison = build_comparison(1, &route, Vec::new());
-        comparison.verdict.kind = VerdictKind::Inconclusive(IncompleteRecording);
-        results.summary.add(&comparison);
-        assert_eq!(build_report(&results, "").gate.passed, is_passing, "{dropped_call_count}");
+fn a_run_of_a_release_that_replayed_concurrently_fails_the_gate_with_a_request_to_replay() {
+    fn get_route(results: &mut RunReport) -> &mut RouteSummary {
+        results.summary.routes.get_mut(CHECKOUT).unwrap()
+    }
+    let changes: [fn(&mut RunReport); 5] = [
+        |results| results.run.spec.control = None,
+        |results| get_route(results).stages = [(Stage::Concurrent, 10)].into(),
+        |results| get_route(results).stages.clear(),
+        |results| get_route(results).unreproduced.candidate = 1,
+        |results| {
+            get_route(results).inconclusive_reasons = [(InconclusiveReason::Budget, 1)].into()
+        },
+    ];
+    for (index, apply_change) in changes.into_iter().enumerate() {
+        let mut results = build_results(10);
+        apply_change(&mut results);
+        let [reason] = &build_report(&results, "").gate.reasons[..] else { panic!("{index}") };
+        assert!(reason.ends_with("replay its range with `run start --range-of 1`"), "{reason}");
     }
 }
 
@@ -221,30 +229,6 @@ fn an_acceptance_covers_one_kind_at_one_location_and_nothing_inside() {
 }
 
 #[test]
-fn significantly_more_unreproduced_differences_of_the_candidate_fail_the_gate() {
-    for (counts, is_regression) in [
-        ([24, 0, 500], true),
-        ([23, 0, 0], false),
-        ([1300, 1000, 0], true),
-        ([1150, 1000, 0], false),
-        ([0, 500, 0], false),
-    ] {
-        let mut results = build_results(10);
-        let comparison = build_comparison(0, CHECKOUT, vec![]);
-        (0..counts.iter().sum::<u64>()).for_each(|_| results.summary.add(&comparison));
-        let [candidate, control, both] = counts;
-        results.summary.routes.get_mut(CHECKOUT).unwrap().unreproduced =
-            UnreproducedCounts { candidate, control, both };
-        let failed_checks = list_failed_checks(&results, "gate.optional_routes = ['*']");
-        assert_eq!(failed_checks, Vec::from_iter(is_regression.then_some(CHECKOUT)), "{counts:?}");
-        let text = render_text(&build_report(&results, ""));
-        assert_eq!(text.contains("concurrency regression"), is_regression, "{text}");
-        results.run.spec.control = None;
-        assert!(build_report(&results, "").gate.passed);
-    }
-}
-
-#[test]
 fn the_gate_counts_each_of_many_routes_and_says_when_it_cannot() {
     let mut results = build_results(10);
     let add_routes = |results: &mut RunReport, indexes: std::ops::Range<usize>| {
@@ -265,7 +249,7 @@ fn the_report_explains_inconclusive_verdicts_and_separates_matches_by_rule() {
     let difference = build_difference("body.eta", Disposition::Unattributed(Suspect::Masking));
     let mut masked = build_comparison(0, CHECKOUT, vec![difference]);
     masked.verdict.kind = VerdictKind::Inconclusive(InconclusiveReason::Masking);
-    results.summary.add(&Comparison { stage: Stage::PointInTime, ..masked });
+    results.summary.add(&Comparison { stage: Stage::Session, ..masked });
     results
         .summary
         .add(&Comparison { relies_on_rule: true, ..build_comparison(0, CHECKOUT, vec![]) });

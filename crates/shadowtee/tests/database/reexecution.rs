@@ -10,7 +10,7 @@ use crate::run_fixture::{FOLLOW, RunFixture, send_request};
 
 #[test]
 fn a_replay_finds_which_of_three_concurrent_requests_wrote_an_extra_row() {
-    let fixture = RunFixture::start("replay.reorder_window = '1m'");
+    let fixture = RunFixture::start("");
     for path in ["/visit", "/like", "/visit"] {
         ["once", "twice", "again"].iter().for_each(|session| fixture.post(session, &[path]));
     }

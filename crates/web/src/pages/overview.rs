@@ -105,7 +105,7 @@ pub async fn show_overview(
         (render_baseline_links(id, &runs, baseline.map(|baseline| baseline.run.id)))
         h2 { "Differences, by first cause" }
         (render_differences(&report, (!options.is_expanded).then_some(&*expansion_url)))
-        (render_sections(&report, &["Refused destinations", "Uncompared effects", "Cost of a request", "Race check", "Differences under concurrency"]))
+        (render_sections(&report, &["Refused destinations", "Uncompared effects", "Cost of a request", "Race check"]))
         (render_acceptances(run, &report, access))
         @if access == Access::Admin && !run.is_running() { (render_replay_form(&results, &runs)) }
         div.columns {
