@@ -29,6 +29,14 @@ pub enum ControllerError {
         "the controller is unavailable; is `shadowtee up` or `shadowtee controller` running? {0}"
     )]
     Unavailable(CallError),
+    /// The controller answers, but a log shard does not. The request may have taken effect.
+    #[error("no leader of log shard {shard_index} answers: {}", node_problems.join("; "))]
+    LogUnavailable {
+        /// The first such shard.
+        shard_index: usize,
+        /// The cluster's [`node_problems`](ClusterStatus::node_problems).
+        node_problems: Vec<String>,
+    },
 }
 
 /// Calls the controllers' leader.
@@ -154,17 +162,17 @@ impl ControllerClient {
 
     /// Starts a run. Refused if its range spans two fingerprints or precedes every snapshot.
     pub async fn start_run(&self, request: RunRequest) -> Result<Run, ControllerError> {
-        self.call(protocol::START_RUN, (rand::random(), request)).await
+        self.call_with_log(protocol::START_RUN, (rand::random(), request)).await
     }
 
     /// Starts a run from the stored range and settings of earlier runs.
     pub async fn replay_run(&self, request: ReplayRequest) -> Result<Run, ControllerError> {
-        self.call(protocol::REPLAY_RUN, request).await
+        self.call_with_log(protocol::REPLAY_RUN, request).await
     }
 
     /// Stops, cancels or deletes a run.
     pub async fn change_run(&self, id: RunId, change: RunChange) -> Result<(), ControllerError> {
-        self.call(protocol::CHANGE_RUN, (id, change, None)).await
+        self.call_with_log(protocol::CHANGE_RUN, (id, change, None)).await
     }
 
     /// Changes a run on behalf of `user`, whom the audit log names beside the caller.
@@ -174,7 +182,7 @@ impl ControllerClient {
         id: RunId,
         change: RunChange,
     ) -> Result<(), ControllerError> {
-        self.call(protocol::CHANGE_RUN, (id, change, Some(user))).await
+        self.call_with_log(protocol::CHANGE_RUN, (id, change, Some(user))).await
     }
 
     /// Returns the latest administrative changes, oldest first.
@@ -189,7 +197,7 @@ impl ControllerClient {
 
     /// Returns the results of the run `id`, or of the newest run.
     pub async fn get_report(&self, id: Option<RunId>) -> Result<RunReport, ControllerError> {
-        self.call(protocol::GET_REPORT, id).await
+        self.call_with_log(protocol::GET_REPORT, id).await
     }
 
     /// Returns every run, oldest first.
@@ -200,6 +208,32 @@ impl ControllerClient {
     /// Returns the health of the cluster.
     pub async fn get_status(&self) -> Result<ClusterStatus, ControllerError> {
         self.call(protocol::GET_STATUS, ()).await
+    }
+
+    /// Returns [`ControllerError::LogUnavailable`] if the controller reports a shard without a leader.
+    pub async fn find_log_outage(&self) -> Option<ControllerError> {
+        let status = self.call_within(protocol::GET_STATUS, (), ATTEMPT_TIMEOUT, ATTEMPT_TIMEOUT);
+        let ClusterStatus { shards, node_problems, .. } = status.await.ok()?;
+        let shard_index = shards.iter().position(Option::is_none)?;
+        Some(ControllerError::LogUnavailable { shard_index, node_problems })
+    }
+
+    /// Like [`Self::call`], for a method that also fails while a log shard has no leader.
+    async fn call_with_log<Request, Response>(
+        &self,
+        method: ControllerMethod<Request, Response>,
+        request: Request,
+    ) -> Result<Response, ControllerError>
+    where
+        Request: Serialize + DeserializeOwned + Send + 'static,
+        Response: Serialize + DeserializeOwned + Send + 'static,
+    {
+        match self.call(method, request).await {
+            Err(error @ ControllerError::Unavailable(_)) => {
+                Err(self.find_log_outage().await.unwrap_or(error))
+            }
+            result => result,
+        }
     }
 
     async fn call<Request, Response>(

@@ -26,9 +26,9 @@ pub struct RunProgress {
     pub saved_count: u64,
     /// Those of them with a committed verdict or drop.
     pub settled_count: u64,
-    /// The growth of `settled_count` in the last minute. Absent until the replay has begun.
+    /// The growth of `settled_count` in the last minute. Absent until the replay has begun, and zero in a stall.
     pub settled_per_second: Option<f64>,
-    /// An estimate. Absent for a live run, and while requests are pending and none is settled.
+    /// An estimate. Absent for a live run, and while requests are pending and the rate is not steady.
     pub remaining_seconds: Option<u64>,
     /// The object of "waiting for", such as `the sandboxes to start on worker w1`.
     pub waiting_for: String,

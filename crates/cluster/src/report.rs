@@ -30,7 +30,8 @@ pub struct RunReport {
     /// The fields that agents have seen under the run's policy until it ended, and that no rule selects.
     #[serde(default)]
     pub unclassified_fields: Vec<String>,
-    /// While the run is running, the cluster's problems except those of other runs.
+    /// While the run is running, the cluster's problems except those of other runs. For a cancelled run, the
+    /// last failure of a partition.
     #[serde(default)]
     pub problems: Vec<String>,
     /// Present while the run is running.

@@ -45,6 +45,9 @@ pub struct RunSpec {
     /// If set, only the sessions that had a mismatch in this earlier run are replayed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mismatches_of: Option<RunId>,
+    /// The earlier run whose range is replayed. The UI compares the results with it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub range_of: Option<RunId>,
     /// `[replay]`
     #[serde(deserialize_with = "deserialize_replay_config")]
     pub replay: ReplayConfig,
@@ -109,6 +112,9 @@ pub struct ReplayRequest {
     pub range_of: RunId,
     /// The run whose [`RunSpec`] is used.
     pub spec_of: RunId,
+    /// Whether the control of `spec_of` replaces its candidate.
+    #[serde(default)]
+    pub is_control_candidate: bool,
     /// Whether only the sessions that had a mismatch in `range_of` are replayed.
     pub is_mismatches_only: bool,
     /// Whom the audit log names beside the caller.
@@ -213,6 +219,18 @@ impl Acceptance {
             && self.status_change.as_deref().is_none_or(|accepted| Some(accepted) == status_change)
     }
 
+    /// Fails if a revocation names another acceptance of this difference by its `expected_time`.
+    pub fn check_revocation(&self, expected_time: Option<Timestamp>) -> Result<(), String> {
+        let Self { reason, approver, time, .. } = self;
+        match expected_time.filter(|expected_time| expected_time != time) {
+            None => Ok(()),
+            Some(expected_time) => Err(format!(
+                "Nothing was revoked. The acceptance of {expected_time} was replaced at {time} by \
+                 {approver}, with the reason “{reason}”."
+            )),
+        }
+    }
+
     /// Checks the requirements that the types cannot express.
     pub fn validate(&self) -> Result<(), String> {
         let max_bytes = Self::MAX_TEXT_BYTES;
@@ -247,8 +265,14 @@ pub enum RunChange {
     Revoke(CompareRule),
     /// Adds to [`Run::acceptances`], unless the difference is accepted already.
     AcceptDifference(Acceptance),
-    /// Removes the acceptance of this difference and change of status.
-    RevokeAcceptance(Location, DifferenceKind, #[serde(default)] Option<String>),
+    /// Removes the acceptance of this difference and change of status. It is refused if a timestamp is
+    /// given, and is not the acceptance's [`time`](Acceptance::time).
+    RevokeAcceptance(
+        Location,
+        DifferenceKind,
+        #[serde(default)] Option<String>,
+        #[serde(default)] Option<Timestamp>,
+    ),
 }
 
 /// The progress of a run.

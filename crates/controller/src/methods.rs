@@ -257,13 +257,17 @@ impl Call {
     }
 
     async fn replay_run(self, request: ReplayRequest) -> Result<Run, Status> {
-        let ReplayRequest { request_id, range_of, spec_of, is_mismatches_only, user } = request;
+        let ReplayRequest { request_id, range_of, spec_of, user, .. } = request;
         let Run { start, end, .. } = self.get_ended_run(range_of).await?;
         let mut spec = RunSpec {
             pace: Pace::Maximum,
-            mismatches_of: is_mismatches_only.then_some(range_of),
+            mismatches_of: request.is_mismatches_only.then_some(range_of),
+            range_of: Some(range_of),
             ..self.controller.get_run(Some(spec_of)).await?.spec
         };
+        if let Some(control) = spec.control.as_ref().filter(|_| request.is_control_candidate) {
+            spec.candidate = control.clone();
+        }
         if self.controller.read_state(|state| state.automatic_runs.contains(&spec_of)).await? {
             spec.replay.sandboxes_per_shard = 0;
         }
@@ -367,7 +371,7 @@ impl Call {
                 format_status_change(&new.status_change),
                 new.reason
             ),
-            RunChange::RevokeAcceptance(location, kind, status_change) => {
+            RunChange::RevokeAcceptance(location, kind, status_change, _) => {
                 let suffix = format_status_change(status_change);
                 format!("removed from run {run} the acceptance of `{location} {kind}`{suffix}")
             }

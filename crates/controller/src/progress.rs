@@ -183,8 +183,8 @@ impl ProgressMonitor {
         let waits = self.waits.iter().filter(|((id, _), _)| *id == run.id).map(|(_, wait)| wait);
         let blocked = waits.filter(|wait| now - wait.started_at >= OLDEST_REQUEST_DELAY);
         let blocked_cursor = blocked.map(|wait| wait.cursor).min();
-        let rate = self.rates.get(&run.id).and_then(RateMeter::compute_rate);
-        RunObservation { run, shards, status, rate, blocked_cursor }.build_progress()
+        let meter = self.rates.get(&run.id);
+        RunObservation { run, shards, status, meter, blocked_cursor }.build_progress()
     }
 
     /// Describes the saved captures that the log has lost, while their count is recent.

@@ -180,6 +180,10 @@ impl Controller {
             let (mut registry, now) = (self.registry.lock(), Instant::now());
             let mut load = self.load.lock();
             registry.prune(now, |run| state.runs.get(&run).is_some_and(Run::is_running));
+            let ended_runs = &state.omission_history.ended_runs;
+            registry.prune_last_failures(|run| {
+                state.runs.contains_key(&run) && !ended_runs.contains_key(&run)
+            });
             let is_ending = |run: &Run| {
                 let ids =
                     run.partitions.iter().map(|it| PartitionId { run: run.id, slots: it.slots });
@@ -260,7 +264,7 @@ impl Controller {
         });
     }
 
-    /// Fixes the unclassified fields of the runs that have ended.
+    /// Fixes the unclassified fields and the last failure of the runs that have ended.
     async fn freeze_omissions(
         &self,
         shards: &[ShardStatus],

@@ -193,7 +193,11 @@ impl Registry {
         self.restarts.retain(|_, restarts| now - restarts.at < EXPIRY_TIME);
         self.snapshot_node.take_if(|node| now - node.at >= EXPIRY_TIME);
         self.failures.retain(|&(run, _), _| is_running(run));
-        self.last_failures.retain(|&(run, _), _| is_running(run));
+    }
+
+    /// Forgets the last failures of the runs for which `is_needed` is false.
+    pub fn prune_last_failures(&mut self, is_needed: impl Fn(RunId) -> bool) {
+        self.last_failures.retain(|&(run, _), _| is_needed(run));
     }
 
     /// Returns the workers that can take a partition.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use shadowtee_capture::{DropCounts, DropReason, RunId, Timestamp};
-use shadowtee_cluster::{ReportLedger, Run, RunReport};
+use shadowtee_cluster::{ReportLedger, Run, RunReport, RunState};
 use shadowtee_log::{
     ClusterLedger, DropScope, Ledger, PartitionId, RunDrops, ScopedDrops, ShardStatus, TimeRange,
     sum_ledgers,
@@ -31,7 +31,7 @@ impl Controller {
             Ok::<_, Status>((status.problems, status.runs.pop()))
         };
         let (summary, health) = tokio::join!(self.log.get_run_summary(run.id), read_health);
-        let (summary, (problems, progress)) = (summary.map_err(convert_log_error)?, health?);
+        let (summary, (mut problems, progress)) = (summary.map_err(convert_log_error)?, health?);
         let ledgers = sum_ledgers(&shards);
 
         let created_at = shards.iter().map(|shard| shard.health.now).max().unwrap_or_default();
@@ -46,6 +46,7 @@ impl Controller {
         let omissions =
             self.group.read_state(|state| state.omission_history.ended_runs.get(&run.id).cloned());
         let omissions = omissions.unwrap_or_else(|| self.build_omissions(&run));
+        problems.extend(omissions.failure.map(|reason| format!("run {}: {reason}", run.id)));
         Ok(RunReport {
             created_at,
             replayed_until: find_earliest_cursor(&run, &shards),
@@ -64,8 +65,16 @@ impl Controller {
     }
 
     pub(crate) fn build_omissions(&self, run: &Run) -> Omissions {
-        let fields = self.registry.lock().list_unclassified_fields(run.policy.fingerprint);
-        Omissions { unclassified_fields: fields, ..Omissions::default() }
+        let fields = self.group.read_state(|state| state.find_unclassified_fields(run).cloned());
+        let registry = self.registry.lock();
+        let mut partitions = run.partitions.iter().filter(|_| run.state == RunState::Cancelled);
+        let failure = partitions.find_map(|it| registry.get_last_failure(run.id, it.slots));
+        Omissions {
+            unclassified_fields: fields
+                .unwrap_or_else(|| registry.list_unclassified_fields(run.policy.fingerprint)),
+            failure: failure.map(String::from),
+            ..Omissions::default()
+        }
     }
 
     /// Returns the drops in `range`. The log has no time for the first drops of an upgraded

@@ -14,6 +14,12 @@ const RATE_WINDOW: Duration = Duration::from_secs(60);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// Commits arrive in bursts, so a shorter series gives no rate.
 const MIN_RATE_DURATION: Duration = Duration::from_secs(2);
+/// A run that has settled no request for this long has the rate zero.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(10);
+/// Two rates are steady if they differ by at most this factor.
+const MAX_STEADY_RATIO: f64 = 2.0;
+/// A series that is shorter than `RATE_WINDOW` predicts at most this multiple of its own duration.
+const MAX_EXTRAPOLATION_RATIO: u32 = 5;
 /// A partition whose cursor has not moved for this long waits for its oldest request.
 pub const OLDEST_REQUEST_DELAY: Duration = Duration::from_secs(3);
 
@@ -31,9 +37,38 @@ impl RateMeter {
 
     /// Returns the settled requests per second.
     pub fn compute_rate(&self) -> Option<f64> {
-        let (&(start, first_count), &(end, last_count)) = self.0.front().zip(self.0.back())?;
+        let (&(start, _), &(end, last_count)) = self.0.front().zip(self.0.back())?;
+        let mut unchanged = self.0.iter().filter(|sample| sample.1 == last_count);
+        match unchanged.any(|sample| end - sample.0 >= MAX_IDLE_DURATION) {
+            true => Some(0.0),
+            false => self.compute_rate_between(start, end),
+        }
+    }
+
+    /// Uses the last sample through `start`, and the last one through `end`.
+    fn compute_rate_between(&self, start: Instant, end: Instant) -> Option<f64> {
+        let find_sample = |time| self.0.iter().rfind(|sample| sample.0 <= time);
+        let (&(start, first_count), &(end, last_count)) =
+            find_sample(start).zip(find_sample(end))?;
         let duration = Some(end - start).filter(|&duration| duration >= MIN_RATE_DURATION)?;
         Some(last_count.saturating_sub(first_count) as f64 / duration.as_secs_f64())
+    }
+
+    /// Returns the time to settle `pending_count` requests, if the last two thirds of the series have a
+    /// steady rate. A replay starts slowly, because it measures each route's noise.
+    fn estimate_duration(&self, pending_count: u64) -> Option<Duration> {
+        self.compute_rate().filter(|&rate| rate > 0.0)?;
+        let (&(start, _), &(end, _)) = self.0.front().zip(self.0.back())?;
+        let (span, third) = (end - start, (end - start) / 3);
+        let earlier_rate = self.compute_rate_between(start + third, end - third)?;
+        let later_rate = self.compute_rate_between(end - third, end)?;
+        let is_steady =
+            earlier_rate.max(later_rate) <= earlier_rate.min(later_rate) * MAX_STEADY_RATIO;
+        let seconds = pending_count as f64 / earlier_rate.midpoint(later_rate);
+        let duration = Duration::try_from_secs_f64(seconds).ok()?;
+        let is_window_full = span + MAX_IDLE_DURATION >= RATE_WINDOW;
+        (is_steady && (is_window_full || duration <= span * MAX_EXTRAPOLATION_RATIO))
+            .then_some(duration)
     }
 }
 
@@ -43,7 +78,7 @@ pub struct RunObservation<'a> {
     /// Every shard.
     pub shards: &'a [ShardStatus],
     pub status: &'a ClusterStatus,
-    pub rate: Option<f64>,
+    pub meter: Option<&'a RateMeter>,
     /// The earliest cursor that has not moved for [`OLDEST_REQUEST_DELAY`], although a request is due.
     pub blocked_cursor: Option<Timestamp>,
 }
@@ -56,13 +91,13 @@ impl RunObservation<'_> {
         let mut delays = DelayHistogram::default();
         self.iter_partitions().for_each(|it| delays.merge(&it.activity.recent_delays));
         let remaining_time = self.get_closing_time().and_then(|closing_time| {
-            estimate_remaining_time(pending_count, self.rate, closing_time)
+            estimate_remaining_time(pending_count, self.meter, closing_time)
         });
         RunProgress {
             run: self.run.id,
             saved_count,
             settled_count: saved_count.saturating_sub(pending_count),
-            settled_per_second: self.rate,
+            settled_per_second: self.meter.and_then(RateMeter::compute_rate),
             remaining_seconds: remaining_time.map(|time| time.as_secs_f64().ceil() as u64),
             waiting_for: self.describe_wait(pending_count),
             verdict_delay: delays.get_quantiles(),
@@ -134,14 +169,16 @@ impl RunObservation<'_> {
     }
 }
 
-/// A run ends neither before `closing_time` has passed, nor before its requests are settled at `rate`.
+/// A run ends neither before `closing_time` has passed, nor before its requests are settled.
 fn estimate_remaining_time(
     pending_count: u64,
-    rate: Option<f64>,
+    meter: Option<&RateMeter>,
     closing_time: Duration,
 ) -> Option<Duration> {
-    let seconds = if pending_count == 0 { 0.0 } else { pending_count as f64 / rate? };
-    Some(Duration::try_from_secs_f64(seconds).ok()?.max(closing_time))
+    match pending_count {
+        0 => Some(closing_time),
+        _ => Some(meter?.estimate_duration(pending_count)?.max(closing_time)),
+    }
 }
 
 #[cfg(test)]
@@ -160,18 +197,48 @@ mod tests {
         assert_eq!(record_count(70, 1530), Some(0.5));
     }
 
-    #[test]
-    fn the_remaining_time_is_unknown_without_a_rate_and_covers_the_closing_time() {
-        for (pending_count, rate, closing_seconds, expected) in [
-            (100, Some(4.0), 0, Some(25)),
-            (100, Some(50.0), 11, Some(11)),
-            (100, Some(0.0), 11, None),
-            (100, None, 11, None),
-            (0, None, 11, Some(11)),
-        ] {
-            let time =
-                estimate_remaining_time(pending_count, rate, Duration::from_secs(closing_seconds));
-            assert_eq!(time.map(|time| time.as_secs()), expected, "{pending_count} at {rate:?}");
+    /// Returns a meter with one sample a second. Each of `phases` has a duration in seconds and a rate.
+    fn build_meter(phases: &[(usize, u64)]) -> RateMeter {
+        let (mut meter, start, mut count) = (RateMeter::default(), Instant::now(), 0);
+        let rates = phases.iter().flat_map(|&(seconds, rate)| std::iter::repeat_n(rate, seconds));
+        for (second, rate) in (0..).zip([0].into_iter().chain(rates)) {
+            count += rate;
+            meter.record_count(count, start + Duration::from_secs(second));
         }
+        meter
+    }
+
+    #[test]
+    fn the_remaining_time_needs_a_steady_rate_and_covers_the_closing_time() {
+        for (phases, pending_count, closing_seconds, expected) in [
+            (&[(9, 4)][..], 100, 0, Some(25)),
+            (&[(9, 50)], 100, 11, Some(11)),
+            (&[(9, 0)], 100, 11, None),
+            (&[], 100, 11, None),
+            (&[], 0, 11, Some(11)),
+            // A slow start is not extrapolated, unless it lasts for the whole window.
+            (&[(3, 1)], 1200, 0, None),
+            (&[(9, 1)], 1200, 0, None),
+            (&[(60, 1)], 1200, 0, Some(1200)),
+            (&[(6, 1), (3, 60)], 1200, 0, None),
+            (&[(6, 1), (12, 60)], 1200, 0, Some(20)),
+            // A stall, and the time after it.
+            (&[(50, 60), (10, 0)], 1200, 0, None),
+            (&[(20, 60), (38, 0), (2, 60)], 1200, 0, None),
+        ] {
+            let (meter, closing_time) = (build_meter(phases), Duration::from_secs(closing_seconds));
+            let time = estimate_remaining_time(pending_count, Some(&meter), closing_time);
+            assert_eq!(
+                time.map(|time| time.as_secs()),
+                expected,
+                "{pending_count} after {phases:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_stalled_run_has_the_rate_zero() {
+        assert_eq!(build_meter(&[(51, 60), (9, 0)]).compute_rate(), Some(51.0));
+        assert_eq!(build_meter(&[(50, 60), (10, 0)]).compute_rate(), Some(0.0));
     }
 }

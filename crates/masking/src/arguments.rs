@@ -11,8 +11,8 @@ use crate::names::{is_common_name, is_plain_name};
 /// The length of a port number.
 const MAX_PUBLIC_DIGIT_COUNT: usize = 5;
 
-/// Whether `argument` is a path, an address or the name of an option, or has only a few digits and words that
-/// programs use.
+/// Whether `argument` is a path, an address or the name of an option, or has only a few digits, as in
+/// `v2`, and words that programs use.
 fn is_public(argument: &str) -> bool {
     let is_name_symbol = |symbol: char| symbol.is_ascii_lowercase() || symbol == '-';
     if let Some(option) = argument.strip_prefix("--") {
@@ -20,7 +20,7 @@ fn is_public(argument: &str) -> bool {
         return name.chars().all(is_name_symbol) && !value.starts_with("--") && is_public(value);
     }
     let is_public_word = |word: &str| {
-        word.bytes().all(|byte| byte.is_ascii_digit())
+        word.strip_prefix('v').unwrap_or(word).bytes().all(|byte| byte.is_ascii_digit())
             || (word.bytes().all(|byte| byte.is_ascii_lowercase()) && is_common_name(word))
     };
     let has_few_digits =

@@ -73,11 +73,12 @@ fn list_items(report: &Report) -> Items {
     };
     let regressions = report.differences.iter().flat_map(|cause| cause.groups());
     let accepted = report.accepted_differences.iter().map(|accepted| (&accepted.group, false));
-    for (group, is_failure) in regressions.map(|group| (group, true)).chain(accepted) {
+    let groups = Vec::from_iter(regressions.map(|group| (group, true)).chain(accepted));
+    for &(group, is_failure) in &groups {
         let description = describe_group(group);
         add(&group.location.route, description, is_failure, group.count);
     }
-    for refusal in &report.refusals {
+    for refusal in report.list_refusals_outside(groups.iter().map(|&(group, _)| group)) {
         let description = format!("{} refused to the {}", refusal.destination, refusal.side);
         add("", description, refusal.accepted_reason.is_none(), refusal.count);
     }

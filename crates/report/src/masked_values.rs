@@ -10,12 +10,34 @@ use shadowtee_verdict::{CallView, Evidence, MessageView};
 
 use crate::calibration::{build_request, parse_call, quote};
 
-/// A shorter token also occurs in text that is not masked.
+/// A shorter token also occurs in text that is not masked, so it is marked only after its field's name.
 const MIN_VALUE_LENGTH: usize = 3;
 
 /// The masked values of one request, on any side.
 #[derive(Default)]
-pub struct MaskedValues(BTreeSet<String>);
+pub struct MaskedValues(BTreeSet<MaskedValue>);
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct MaskedValue {
+    text: String,
+    /// The last key of its field, or `/` for a parameter of the path.
+    name: String,
+}
+
+impl MaskedValue {
+    /// Whether `prefix` ends with the name, as in a header, a query, JSON, a list in JSON or a row.
+    fn follows_name(&self, prefix: &str) -> bool {
+        if self.name == "/" {
+            return prefix.ends_with('/');
+        }
+        let list_start = prefix.rsplit_once('[').filter(|(_, items)| !items.contains([']', '{']));
+        let prefix = list_start.map_or(prefix, |(prefix, _)| prefix).trim_end_matches(['"', ' ']);
+        let rest = prefix.strip_suffix([':', '=']).map(|rest| rest.trim_end_matches('"'));
+        rest.and_then(|rest| rest.strip_suffix(&self.name)).is_some_and(|rest| {
+            !rest.ends_with(|it: char| it.is_alphanumeric() || "_-".contains(it))
+        })
+    }
+}
 
 impl MaskedValues {
     /// Collects the values that `policy` does not keep, from production's messages and the sides' rows.
@@ -50,12 +72,20 @@ impl MaskedValues {
         let Ok(fields) = masker.list_fields(direction, exchange) else {
             let response = exchange.outcome.response().map(|response| &response.body);
             let bodies = response.into_iter().chain([&exchange.request.body]);
-            return Self(bodies.map(|body| String::from_utf8_lossy(body).into()).collect());
+            let texts = bodies.map(|body| String::from_utf8_lossy(body).into());
+            return Self(texts.map(|text| MaskedValue { text, name: String::new() }).collect());
         };
         let leaves = fields.leaves.into_iter().filter(|leaf| leaf.action != Action::Keep);
-        let add_encoded =
-            |value: String| [form_urlencoded::byte_serialize(value.as_bytes()).collect(), value];
-        Self(leaves.flat_map(|leaf| add_encoded(leaf.value)).collect())
+        let values = leaves.flat_map(|leaf| {
+            let name = match &leaf.raw_keys[..] {
+                [root, ..] if root == "path" => "/".into(),
+                keys => keys.last().cloned().unwrap_or_default(),
+            };
+            let texts =
+                [form_urlencoded::byte_serialize(leaf.value.as_bytes()).collect(), leaf.value];
+            texts.map(|text| MaskedValue { text, name: name.clone() })
+        });
+        Self(values.collect())
     }
 
     /// `row` is `OPERATION TABLE COLUMN=VALUE, COLUMN=OLD -> NEW`. Numbers are left to the messages,
@@ -70,19 +100,22 @@ impl MaskedValues {
                 })
         };
         let pairs = columns.split(", ").filter_map(|pair| pair.split_once('='));
-        let values = pairs.filter(|pair| !is_kept(pair.0)).flat_map(|pair| pair.1.split(" -> "));
         let is_text = |value: &&str| *value != "NULL" && value.contains(char::is_alphabetic);
-        self.0.extend(values.filter(is_text).map(String::from));
+        for (name, values) in pairs.filter(|pair| !is_kept(pair.0)) {
+            let texts = values.split(" -> ").filter(is_text);
+            self.0.extend(texts.map(|text| MaskedValue { text: text.into(), name: name.into() }));
+        }
     }
 
     /// Returns the ordered and disjoint parts of `text` that are masked values.
     fn find_ranges(&self, text: &str) -> Vec<Range<usize>> {
-        let is_masked = |value: &&String| {
-            value.len() >= MIN_VALUE_LENGTH && !["true", "false", "null"].contains(&value.as_str())
-        };
-        let values = self.0.iter().filter(is_masked);
+        let values = self.0.iter().filter(|it| !["", "true", "false", "null"].contains(&&*it.text));
         let mut ranges = Vec::from_iter(values.flat_map(|value| {
-            text.match_indices(value.as_str()).map(|(start, _)| start..start + value.len())
+            let starts = text.match_indices(&value.text).map(|(start, _)| start);
+            let is_long = value.text.len() >= MIN_VALUE_LENGTH;
+            starts
+                .filter(move |&start| is_long || value.follows_name(&text[..start]))
+                .map(|start| start..start + value.text.len())
         }));
         ranges.retain(|range| {
             !text[..range.start].ends_with(char::is_alphanumeric)

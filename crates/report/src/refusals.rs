@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use shadowtee_verdict::{Channel, DifferenceKind, Location, RefusalSummary, RunSummary, Side};
 
-use crate::Report;
 use crate::acceptance::Acceptances;
+use crate::{Group, Report};
 
 /// The refused attempts of one side to reach one destination.
 #[derive(Clone, Debug, Serialize)]
@@ -59,7 +59,14 @@ pub(crate) fn list_refusals(summary: &RunSummary, acceptances: &Acceptances) -> 
 impl Report {
     /// Returns the [`refusals`](Self::refusals) without the attempts that a finding already shows.
     pub(crate) fn list_other_refusals(&self) -> Vec<Refusal> {
-        let groups = self.differences.iter().flat_map(|cause| cause.groups());
+        self.list_refusals_outside(self.differences.iter().flat_map(|cause| cause.groups()))
+    }
+
+    /// Returns the [`refusals`](Self::refusals) without the attempts that `groups` show.
+    pub(crate) fn list_refusals_outside<'a>(
+        &self,
+        groups: impl Iterator<Item = &'a Group>,
+    ) -> Vec<Refusal> {
         let groups = groups.filter(|group| group.kind == DifferenceKind::Refused);
         let locations = Vec::from_iter(groups.map(|group| &group.location));
         let mut refusals = self.refusals.clone();

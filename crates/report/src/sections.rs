@@ -152,14 +152,18 @@ fn build_baseline(report: &Report) -> Vec<Block<'_>> {
         ]
     });
     let result = if baseline.gate_passed { "passes" } else { "fails" };
-    let note = format!("The baseline is run {}, which {result} the release gate.", baseline.run);
+    let mut note =
+        format!("The baseline is run {}, which {result} the release gate.", baseline.run);
+    if baseline.changes.is_empty() {
+        note += " There are no changes: neither run has a difference, a refusal or an uncompared effect.";
+    }
     vec![
         Block::Paragraph(note),
         build_table(&["status", "route", "difference", "baseline", "now"], rows),
     ]
 }
 
-pub(crate) fn build_accepted(report: &Report) -> Block<'_> {
+fn build_accepted(report: &Report) -> Block<'_> {
     let rows = report.accepted_differences.iter().map(|accepted| {
         let (group, approval) = (&accepted.group, accepted.approval.clone());
         vec![

@@ -10,13 +10,16 @@ use axum::http::StatusCode;
 use axum::response::Redirect;
 use maud::{Markup, html};
 use serde::{Deserialize, Serialize};
-use shadowtee_capture::RunId;
+use shadowtee_capture::{RunId, Timestamp};
 use shadowtee_cluster::{Acceptance, ControllerError, ReplayRequest, Run, RunChange};
+use shadowtee_config::CompareRule;
 use shadowtee_verdict::{Channel, DifferenceKind, Location};
 
 use crate::Backend;
 use crate::error::PageError;
 
+/// Follows a run's ID in [`ReplayForm::spec_of`].
+pub const CONTROL_SUFFIX: &str = ":control";
 const NOT_CHANGED: &str =
     "Nothing was changed. Submit the form again once the cluster has recovered.";
 const MAYBE_CHANGED: &str =
@@ -67,19 +70,44 @@ pub struct DifferenceName {
     pub channel: Option<Channel>,
     pub kind: Option<DifferenceKind>,
     pub status_change: Option<String>,
+    /// For a revocation, the time of the acceptance that the user saw.
+    pub accepted_at: Option<Timestamp>,
 }
 
 impl DifferenceName {
     pub fn new(location: &Location, kind: DifferenceKind, status_change: &Option<String>) -> Self {
         let Location { route, channel, field } = location.clone();
         let status_change = status_change.clone();
-        Self { route, field, channel: Some(channel), kind: Some(kind), status_change }
+        Self {
+            route,
+            field,
+            channel: Some(channel),
+            kind: Some(kind),
+            status_change,
+            accepted_at: None,
+        }
     }
 
     /// Returns one encoded input, because a browser changes the line breaks in a form's values.
     pub fn render_input(&self) -> Markup {
         let value = serde_urlencoded::to_string(self).expect("every field is a scalar");
         html! { input type="hidden" name="difference" value=(value); }
+    }
+
+    /// Returns the acceptances and rules of `run` that a revocation of this difference removes.
+    pub fn list_revoked<'a>(
+        &self,
+        run: &'a Run,
+    ) -> Result<(Vec<&'a Acceptance>, Vec<&'a CompareRule>), PageError> {
+        let acceptances = run.acceptances.iter();
+        let acceptances = Vec::from_iter(
+            acceptances.filter(|it| self.selects(&it.location, it.kind, &it.status_change)),
+        );
+        let result = acceptances.iter().try_for_each(|it| it.check_revocation(self.accepted_at));
+        result.map_err(|message| PageError::new(StatusCode::CONFLICT, message).with_run(run.id))?;
+        let rules = (run.accepted_rules.iter())
+            .filter(|rule| rule.route.as_ref() == Some(&self.route) && rule.field == self.field);
+        Ok((acceptances, rules.collect()))
     }
 
     fn selects(
@@ -107,7 +135,7 @@ pub struct DifferenceForm {
 }
 
 impl DifferenceForm {
-    fn take_name(&mut self) -> Result<DifferenceName, PageError> {
+    pub fn take_name(&mut self) -> Result<DifferenceName, PageError> {
         let Some(text) = &self.difference else { return Ok(std::mem::take(&mut self.name)) };
         serde_urlencoded::from_str(text)
             .map_err(|error| PageError::new(StatusCode::BAD_REQUEST, error))
@@ -166,14 +194,11 @@ pub async fn revoke_acceptance(
 ) -> Result<Redirect, PageError> {
     let selection = form.take_name()?;
     let run = editor.get_run(NOT_CHANGED).await?;
-    let acceptances = (run.acceptances.into_iter())
-        .filter(|it| selection.selects(&it.location, it.kind, &it.status_change))
-        .map(|it| RunChange::RevokeAcceptance(it.location, it.kind, it.status_change));
-    let rules = (run.accepted_rules.into_iter())
-        .filter(|rule| {
-            rule.route.as_ref() == Some(&selection.route) && rule.field == selection.field
-        })
-        .map(RunChange::Revoke);
+    let (acceptances, rules) = selection.list_revoked(&run)?;
+    let acceptances = acceptances.into_iter().cloned().map(|it| {
+        RunChange::RevokeAcceptance(it.location, it.kind, it.status_change, Some(it.time))
+    });
+    let rules = rules.into_iter().cloned().map(RunChange::Revoke);
     for change in Vec::from_iter(acceptances.chain(rules)) {
         editor.apply_change(form.approver.trim(), change).await?;
     }
@@ -194,7 +219,8 @@ pub async fn cancel_run(editor: RunEditor) -> Result<Redirect, PageError> {
 pub struct ReplayForm {
     /// Chosen when the form was rendered, so that a second submission starts no second run.
     request_id: u64,
-    spec_of: RunId,
+    /// The run whose settings are used, and `:control` after it if its control is the candidate.
+    spec_of: String,
     is_mismatches_only: bool,
 }
 
@@ -203,9 +229,23 @@ pub async fn replay_run(
     Form(ReplayForm { request_id, spec_of, is_mismatches_only }): Form<ReplayForm>,
 ) -> Result<Redirect, PageError> {
     let (range_of, user) = (*editor.run, editor.describe_user(""));
+    let control_of = spec_of.strip_suffix(CONTROL_SUFFIX);
+    let (is_control_candidate, spec_of) = (control_of.is_some(), control_of.unwrap_or(&spec_of));
+    let spec_of: RunId = spec_of.parse().map_err(|error| {
+        PageError::new(StatusCode::BAD_REQUEST, format!("spec_of is not a run's ID: {error}"))
+    })?;
     // Each choice in one form is a request of its own.
-    let request_id = request_id ^ (spec_of.0 << 1) ^ u64::from(is_mismatches_only);
-    let request = ReplayRequest { request_id, range_of, spec_of, is_mismatches_only, user };
+    let choice =
+        spec_of.0 << 2 | u64::from(is_control_candidate) << 1 | u64::from(is_mismatches_only);
+    let request_id = request_id ^ choice;
+    let request = ReplayRequest {
+        request_id,
+        range_of,
+        spec_of,
+        is_control_candidate,
+        is_mismatches_only,
+        user,
+    };
     let result = editor.backend.controller.replay_run(request).await;
     Ok(redirect_to_run(result.map_err(|error| editor.convert_error(error, MAYBE_CHANGED))?.id))
 }

@@ -28,6 +28,8 @@ use crate::sessions::Sessions;
 const COOKIE_NAME: &str = "shadowtee_token";
 const TOKEN_FILES: [(Access, &str); 2] =
     [(Access::Admin, "ui-admin.token"), (Access::ReadOnly, "ui-read.token")];
+const SIGNED_OUT_MESSAGE: &str =
+    "You are signed out, so nothing was accepted or changed. Sign in, and submit the form again.";
 const MIN_TOKEN_LENGTH: usize = 32;
 const CONTENT_SECURITY_POLICY: &str =
     "default-src 'none'; style-src 'unsafe-inline'; form-action 'self'; frame-ancestors 'none'";
@@ -111,8 +113,14 @@ pub async fn require_token(
     };
     match access {
         None => {
-            let target = request.uri().path_and_query().filter(|_| request.method().is_safe());
-            let page = render_login(target.map_or("/", |target| target.as_str()), false);
+            let uri = request.uri();
+            let page = if request.method().is_safe() {
+                render_login(uri.path_and_query().map_or("/", |target| target.as_str()), None)
+            } else {
+                // The parent of a form's path is the page of its run.
+                let target = uri.path().rsplit_once('/').map_or("/", |(parent, _)| parent);
+                render_login(target, Some(SIGNED_OUT_MESSAGE))
+            };
             (StatusCode::UNAUTHORIZED, page).into_response()
         }
         Some(Access::ReadOnly) if !request.method().is_safe() => {
@@ -165,12 +173,12 @@ pub struct LoginForm {
 }
 
 pub async fn show_login() -> Page {
-    render_login("/", false)
+    render_login("/", None)
 }
 
-fn render_login(target: &str, is_rejected: bool) -> Page {
+fn render_login(target: &str, problem: Option<&str>) -> Page {
     let content = html! {
-        @if is_rejected { p.problem role="alert" { "The token is not valid." } }
+        @if let Some(problem) = problem { p.problem role="alert" { (problem) } }
         p { "Paste " code { "ui-read.token" } " or " code { "ui-admin.token" } " from the credentials directory." }
         form method="post" action="/login" {
             input type="hidden" name="target" value=(target);
@@ -197,7 +205,8 @@ pub async fn log_in(
     let (token, target) =
         (form.token.trim(), if is_local_target(&form.target) { &form.target } else { "/" });
     let Some(access) = tokens.find_access(token) else {
-        return (StatusCode::UNAUTHORIZED, render_login(target, true)).into_response();
+        let page = render_login(target, Some("The token is not valid."));
+        return (StatusCode::UNAUTHORIZED, page).into_response();
     };
     // The new cookie replaces this one, so no later sign-out would end its session.
     tokens.end_session(&cookies);

@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use axum::http::StatusCode;
 use shadowtee_capture::RunId;
 use shadowtee_cluster::{ControllerClient, RunReport};
 use shadowtee_config::{CompareConfig, Config};
@@ -57,13 +56,8 @@ impl Backend {
     async fn wait_for_log_outage(&self) -> PageError {
         loop {
             tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
-            if let Ok(status) = self.controller.get_status().await
-                && let Some(index) = status.shards.iter().position(Option::is_none)
-            {
-                let message =
-                    format!("No leader of log shard {index} answers, so results cannot be read.");
-                let error = PageError::new(StatusCode::SERVICE_UNAVAILABLE, message);
-                return error.with_problems(status.node_problems);
+            if let Some(error) = self.controller.find_log_outage().await {
+                return error.into();
             }
         }
     }

@@ -61,20 +61,21 @@ impl PageError {
     pub fn with_outcome(self, outcome: &'static str) -> Self {
         Self { outcome: Some(outcome), ..self }
     }
-
-    /// Adds the cluster's `problems` that explain the failure.
-    pub fn with_problems(self, problems: Vec<String>) -> Self {
-        Self { problems, ..self }
-    }
 }
 
 impl From<ControllerError> for PageError {
     fn from(error: ControllerError) -> Self {
-        let is_refused = matches!(error, ControllerError::Refused(_));
-        Self::new(
-            if is_refused { StatusCode::BAD_REQUEST } else { StatusCode::SERVICE_UNAVAILABLE },
-            error,
-        )
+        match error {
+            ControllerError::Refused(reason) => Self::new(StatusCode::BAD_REQUEST, reason),
+            ControllerError::Unavailable(_) => Self::new(StatusCode::SERVICE_UNAVAILABLE, error),
+            ControllerError::LogUnavailable { shard_index, node_problems } => {
+                let message = format!("No leader of log shard {shard_index} answers.");
+                Self {
+                    problems: node_problems,
+                    ..Self::new(StatusCode::SERVICE_UNAVAILABLE, message)
+                }
+            }
+        }
     }
 }
 

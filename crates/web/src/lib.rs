@@ -113,7 +113,10 @@ fn build_ui_router(tokens: Arc<Tokens>) -> Router<Arc<Backend>> {
         .route("/runs/{run}/request", get(pages::request::show_request))
         .route("/runs/{run}/sign-off.html", get(pages::overview::show_sign_off))
         .route("/runs/{run}/accept", post(actions::accept_difference))
-        .route("/runs/{run}/revoke", post(actions::revoke_acceptance))
+        .route(
+            "/runs/{run}/revoke",
+            get(pages::confirmation::confirm_revocation).post(actions::revoke_acceptance),
+        )
         .route("/runs/{run}/replay", post(actions::replay_run))
         .route("/runs/{run}/stop", get(pages::confirmation::confirm_stop).post(actions::stop_run))
         .route(

@@ -7,8 +7,8 @@ use shadowtee_replication::{RestoreError, StateMachine};
 
 use super::{Command, Reply, State};
 
-/// Versions 2 to 5 add commands, and fields that have defaults.
-const FORMAT_VERSION: u8 = 5;
+/// Versions 2 to 6 add commands, and fields that have defaults.
+const FORMAT_VERSION: u8 = 6;
 
 fn encode(value: &impl Serialize) -> Bytes {
     let mut bytes = vec![FORMAT_VERSION];

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{DropCounts, RunId, Timestamp};
+use shadowtee_cluster::Run;
 use shadowtee_log::DropScope;
 
 use super::State;
@@ -15,6 +16,8 @@ pub struct Omissions {
     pub masking_drops: Option<BTreeMap<String, DropCounts>>,
     pub dropped_call_count: Option<u64>,
     pub unclassified_fields: Vec<String>,
+    /// The reason of a partition's last failure, if the run was cancelled.
+    pub failure: Option<String>,
 }
 
 /// The cumulative counts that changed since the last sample. Only format 2 has it.
@@ -45,6 +48,18 @@ impl OmissionHistory {
 }
 
 impl State {
+    /// Returns the unclassified fields of the oldest ended run that has all captures of `run`. They
+    /// lack the fields that only later captures have.
+    pub fn find_unclassified_fields(&self, run: &Run) -> Option<&Vec<String>> {
+        let (range, mut ended_runs) = (run.get_range(), self.omission_history.ended_runs.iter());
+        let (_, omissions) = ended_runs.find(|(id, _)| {
+            self.runs.get(id).is_some_and(|other| {
+                other.policy == run.policy && other.get_range().intersect(range) == range
+            })
+        })?;
+        Some(&omissions.unclassified_fields)
+    }
+
     /// Returns the history of `scope` that formats 1 and 2 recorded.
     pub fn find_drop_history(&self, scope: &DropScope) -> Option<&DropHistory> {
         match scope {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{Epoch, RunId, SlotRange, SlotTable, Timestamp};
-use shadowtee_cluster::{Assignment, Partition, Run, RunChange, RunRequest, RunState, WorkerId};
+use shadowtee_cluster::{
+    Acceptance, Assignment, Partition, Run, RunChange, RunRequest, RunState, WorkerId,
+};
 use shadowtee_log::{TimeRange, check_partition_count};
 
 use super::{Reply, State};
@@ -166,8 +168,12 @@ impl State {
                     run.acceptances.push(new);
                 }
             }
-            RunChange::RevokeAcceptance(location, kind, status_change) => {
-                run.acceptances.retain(|it| !it.covers(&location, kind, status_change.as_deref()));
+            RunChange::RevokeAcceptance(location, kind, status_change, time) => {
+                let is_named =
+                    |it: &Acceptance| it.covers(&location, kind, status_change.as_deref());
+                let mut named = run.acceptances.iter().filter(|it| is_named(it));
+                named.try_for_each(|it| it.check_revocation(time))?;
+                run.acceptances.retain(|it| !is_named(it));
             }
             RunChange::Delete => {
                 self.runs.remove(&id);

@@ -420,8 +420,8 @@ fn restores_a_checkpoint_of_format_1() {
 
 #[test]
 fn newer_format_is_refused() {
-    let error = State::default().restore(b"\x06{}"[..].into()).unwrap_err();
-    assert!(error.to_string().contains("version Some(6)"));
+    let error = State::default().restore(b"\x07{}"[..].into()).unwrap_err();
+    assert!(error.to_string().contains("version Some(7)"));
 }
 
 #[test]
@@ -434,6 +434,22 @@ fn an_acceptance_and_its_revocation_of_format_2_still_apply() {
         (json!({ "revoke_acceptance": [location, "changed"] }), 0),
     ] {
         change_run(&mut state, serde_json::from_value(change).unwrap(), 11);
+        assert_eq!(state.runs[&RunId(1)].acceptances.len(), expected_count);
+    }
+}
+
+#[test]
+fn a_revocation_that_names_an_earlier_acceptance_is_refused() {
+    let mut state = build_state_with_live_run();
+    let location = json!({ "route": "GET /", "channel": "response", "field": "status" });
+    let acceptance = json!({ "location": location, "kind": "changed", "reason": "r", "approver": "", "time": 2 });
+    for (change, is_ok, expected_count) in [
+        (json!({ "accept_difference": acceptance }), true, 1),
+        (json!({ "revoke_acceptance": [location, "changed", null, 1] }), false, 1),
+        (json!({ "revoke_acceptance": [location, "changed", null, 2] }), true, 0),
+    ] {
+        let change = serde_json::from_value(change).unwrap();
+        assert_eq!(state.change_run(RunId(1), change, at_hour(11)).is_ok(), is_ok);
         assert_eq!(state.runs[&RunId(1)].acceptances.len(), expected_count);
     }
 }

@@ -90,6 +90,13 @@ fn an_argument_with_several_groups_of_digits_is_encrypted_unless_it_is_an_addres
 }
 
 #[test]
+fn a_version_is_not_encrypted_unless_it_has_many_digits() {
+    let mut command = ["app", "v1", "v2-fixed", "v1.4.2", "v48213907", "x2"].map(String::from);
+    Key::from_bytes([7; 32]).encrypt_arguments(&mut command);
+    assert_eq!(hide_encrypted_arguments(&command).join(" "), "app v1 v2-fixed v1.4.2 *** ***");
+}
+
+#[test]
 fn a_verdicts_text_has_no_secret_of_an_environment() {
     let environment =
         [("KEY", "qT7vLw2Z/pX9mKd4"), ("MODE", "production"), ("BUILD", "2027.01.10-a")]

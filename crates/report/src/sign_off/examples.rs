@@ -6,7 +6,7 @@ use super::explain_group;
 use crate::format::format_time;
 use crate::html::render_block;
 use crate::masked_values::{MaskedValues, render_masking_note};
-use crate::sections::{build_accepted, build_identity};
+use crate::sections::build_identity;
 use crate::{Group, Report, format_count, list_values};
 
 const MAX_RELATED_COUNT: usize = 4;
@@ -37,10 +37,18 @@ pub(super) fn render_examples(report: &Report) -> Markup {
             @if !accepted.is_empty() {
                 h2 { "Accepted as intended" }
                 @if findings.is_empty() { (render_masking_note()) }
-                (render_block(report, &build_accepted(report)))
             }
             @for accepted in accepted {
-                article { h3 { (explain_group(report, &accepted.group)) } (render_example(report, &accepted.group)) }
+                @let approval = &accepted.approval;
+                article {
+                    h3 { (explain_group(report, &accepted.group)) }
+                    p.approval {
+                        "Accepted by " (approval.approver.as_deref().unwrap_or("a rule"))
+                        @if let Some(time) = &approval.accepted_at { " on " (format_time(time)) }
+                        ": " q { (approval.reason) }
+                    }
+                    (render_example(report, &accepted.group))
+                }
             }
             section.versions { h2 { "Versions" } (render_block(report, &build_identity(report))) }
         }

@@ -4,6 +4,7 @@
 //! Everything else is in an appendix, which is printed only if the reader has opened it.
 
 mod examples;
+mod scope;
 mod sentences;
 mod summary;
 

@@ -3,14 +3,15 @@
 use maud::{Markup, html};
 
 use super::explain_group;
-use crate::format::{format_quantity, format_time};
+use super::scope::{list_gaps, render_scope};
+use crate::format::format_quantity;
 use crate::{
     Finding, GateStatus, MaskedValues, Report, describe_progress, format_count, format_ratio,
 };
 
 const MAX_ITEM_COUNT: usize = 4;
 const MAX_VALUE_LENGTH: usize = 40;
-const MAX_NAME_COUNT: usize = 8;
+pub(super) const MAX_NAME_COUNT: usize = 8;
 /// A longer reason is cut on this page, and complete on a later one.
 const MAX_REASON_LENGTH: usize = 160;
 
@@ -24,6 +25,7 @@ pub(super) fn render_summary(report: &Report) -> Markup {
         }
         (render_section("What is wrong", "ol", findings.collect(), "with their examples"))
         (render_section("What else prevents a release", "ul", list_obstacles(report), "in the appendix"))
+        (render_section("What disturbed the test", "ul", list_problems(report), "in the appendix"))
         (render_section("What was accepted", "ul", list_acceptances(report), "with their examples"))
         h2 { "What was tested" }
         (render_scope(report))
@@ -94,12 +96,18 @@ fn describe_conclusion(report: &Report) -> String {
 }
 
 fn list_obstacles(report: &Report) -> Vec<Markup> {
-    let (mut items, mut uncovered_routes) = (Vec::new(), Vec::new());
+    let (mut items, mut uncovered_routes, settings) =
+        (Vec::new(), Vec::new(), &report.gate.settings);
     for check in &report.gate.checks {
         let is_route = report.routes.iter().any(|route| route.route == check.name);
         for failure in &check.obstacles {
             // The advice after the semicolon names settings and commands.
-            let fact = shorten_text(failure.split("; ").next().unwrap_or(failure));
+            let (fact, advice) = failure.split_once("; ").unwrap_or((failure, ""));
+            let mut fact = shorten_text(fact);
+            if advice.starts_with("min_compared_ratio") {
+                fact +=
+                    &format!(", and {} are required", format_ratio(settings.min_compared_ratio));
+            }
             let mut characters = fact.chars();
             let initial = String::from_iter(characters.next().map(|it| it.to_ascii_uppercase()));
             items.push(match is_route {
@@ -112,10 +120,24 @@ fn list_obstacles(report: &Report) -> Vec<Markup> {
     }
     if !uncovered_routes.is_empty() {
         let routes = render_names(uncovered_routes);
-        items.insert(0, html! { "Too few requests had a clear result on " (routes) "." });
+        items.insert(0, html! {
+            "Too few requests had a clear result on " (routes) ". A route needs one for at least "
+            (format_quantity(settings.min_comparisons_per_route, "request")) ", and for "
+            (format_ratio(settings.min_conclusive_ratio)) " of its requests."
+        });
     }
     // They are expected until the run has finished, and the conclusion names a partial run.
     if matches!(report.gate.status, GateStatus::Failed) { items } else { Vec::new() }
+}
+
+/// A service's output follows the first line of a problem, and usually ends with the error.
+fn list_problems(report: &Report) -> Vec<Markup> {
+    let problems = report.problems.iter().map(|problem| {
+        let mut lines = problem.trim().lines();
+        let (first_line, last_line) = (lines.next().unwrap_or_default(), lines.next_back());
+        html! { (shorten_text(first_line)) @if let Some(line) = last_line { " " code { (shorten_text(line)) } } }
+    });
+    problems.collect()
 }
 
 fn list_acceptances(report: &Report) -> Vec<Markup> {
@@ -149,64 +171,7 @@ fn list_acceptances(report: &Report) -> Vec<Markup> {
     differences.chain(costs).chain(effects).chain(refusals).chain(races).collect()
 }
 
-fn render_scope(report: &Report) -> Markup {
-    let (run, ledger, verdicts) = (&report.run, &report.ledger, report.verdicts);
-    let end = run.end.as_deref().unwrap_or(&report.created_at);
-    let rows = [
-        ("match", "Same result", verdicts.matches),
-        ("mismatch", "Different result", verdicts.mismatches),
-        ("inconclusive", "No clear result", verdicts.inconclusive),
-        ("uncompared", "Not compared", ledger.copied.saturating_sub(verdicts.total())),
-    ];
-    html! {
-        p {
-            (format_quantity(ledger.copied, "request")) " that production served from " (format_time(&run.start))
-            " to " (format_time(end)) " were copied, with personal data masked. They were sent again to the new version, "
-            strong { (run.candidate.name) }
-            @if let Some(control) = &run.control { ", and to the current one, " strong { (control.name) } }
-            ", in isolation. The responses, the calls to other services and any database writes were compared."
-        }
-        div.tiles {
-            @for (class, name, count) in rows {
-                div.tile.(class) { strong { (format_count(count)) } (name) br; (format_ratio(count as f64 / ledger.copied.max(1) as f64)) }
-            }
-        }
-    }
-}
-
-fn list_gaps(report: &Report) -> Vec<Markup> {
-    let mut items = Vec::new();
-    let routes = report.routes.iter().filter(|route| route.missing_state_count > 0);
-    if let count @ 1.. = routes.clone().map(|route| route.missing_state_count).sum() {
-        items.push(html! {
-            "For " (format_quantity(count, "request")) " to " (render_names(routes.map(|route| &route.route)))
-            ", production's data of that time was missing. Both versions ran on earlier data."
-        });
-    }
-    let inputs = Vec::from_iter(report.masked_inputs.iter().flat_map(|(section, selectors)| {
-        let owner = section.split_once('.').map_or("any route", |(_, name)| name.trim_matches('"'));
-        selectors.iter().map(move |selector| {
-            let name = selector.strip_prefix("request.").or(selector.strip_prefix("body."));
-            format!("{} of {owner}", name.unwrap_or(selector))
-        })
-    }));
-    if !inputs.is_empty() {
-        items.push(html! {
-            "Both versions got masked values for these inputs: " (render_names(inputs))
-            ". Code that runs only for a particular real value of one of these was not tested."
-        });
-    }
-    let routes = report.routes.iter().filter(|route| route.verdicts.conclusive() == 0);
-    if let routes @ [_, ..] = &Vec::from_iter(routes.map(|route| &route.route))[..] {
-        items.push(html! { "No request had a clear result on " (render_names(routes)) "." });
-    }
-    if let count @ 1.. = report.rule_dependent_matches {
-        items.push(html! { "In " (format_quantity(count, "request")) " with the same result, a rule relaxed the comparison of a field." });
-    }
-    items
-}
-
-fn render_names(names: impl IntoIterator<Item: AsRef<str>>) -> Markup {
+pub(super) fn render_names(names: impl IntoIterator<Item: AsRef<str>>) -> Markup {
     let names = Vec::from_iter(names);
     html! {
         @for (index, name) in names.iter().take(MAX_NAME_COUNT).enumerate() {

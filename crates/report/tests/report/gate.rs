@@ -3,7 +3,6 @@
 use shadowtee_capture::{CaptureId, ProducerId, SessionId};
 use shadowtee_cluster::Acceptance;
 use shadowtee_config::Config;
-use shadowtee_verdict::UnreproducedCounts;
 
 use super::*;
 

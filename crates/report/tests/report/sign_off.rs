@@ -96,9 +96,9 @@ fn the_first_page_is_dated_and_has_acceptances_and_untested_inputs_but_no_settin
     let page = read_first_page(&build_report(&results, rule));
     for expected in [
         "Issued 2027-01-07 12:00:00 UTC",
-        "Too few requests had a clear result on GET /orders/{id}.",
+        "Too few requests had a clear result on GET /orders/{id}. A route needs one for at least 10 requests, and for 90.00% of its requests.",
         "Accepted by a rule: Tips",
-        "masked values for these inputs: delivery_mode of POST /checkout, ",
+        "was not tested: POST /checkout (delivery_mode), ",
     ] {
         assert!(page.contains(expected), "no {expected} in {page}");
     }
@@ -107,6 +107,71 @@ fn the_first_page_is_dated_and_has_acceptances_and_untested_inputs_but_no_settin
     let report = build_report(&results, &format!("{rule}\ngate.optional_routes = ['*']"));
     assert_eq!(report.describe_result(), "passed with 1 accepted difference");
     assert!(!render_text(&report).contains("None found"));
+}
+
+#[test]
+fn the_first_page_says_how_many_requests_were_compared_and_why_the_others_were_not() {
+    let mut results = build_results(15);
+    (0..5).for_each(|_| add_wrong_total(&mut results));
+    results.ledger.dropped.add(DropReason::UndeclaredRoute, 7);
+    (results.ledger.copied, results.ledger.saved, results.ledger.pending) = (50, 43, 3);
+    results.run.state = RunState::Running;
+    results.problems = vec!["run 1: v2 exited\nloading\nno CURRENCY".into()];
+    let page = read_first_page(&build_report(&results, ""));
+    for expected in [
+        "50 requests that production served",
+        "40 of them were sent again",
+        "30Same result75.00% of those compared10Different result25.00% of those compared",
+        "10 of the 50 copied requests (20.00%) had no comparison: 7 dropped because the masking policy \
+         declares no route for the request; 3 not replayed.",
+        "run 1: v2 exited no CURRENCY",
+    ] {
+        assert!(page.contains(expected), "no {expected} in {page}");
+    }
+    (results.run.state, results.ledger.pending) = (RunState::Finished, 0);
+    let page = read_first_page(&build_report(&results, ""));
+    assert!(page.contains("80.00% of copied requests were compared, and 90.00% are required."));
+}
+
+#[test]
+fn a_refusal_that_is_gone_is_listed_once() {
+    let (mut baseline, destination) = (build_results(10), "a.test:80");
+    add_regression(&mut baseline, Channel::Calls, destination, DifferenceKind::Refused);
+    baseline.summary.add_refusal(Side::Candidate, destination, Some(CHECKOUT), Timestamp(1));
+    let mut results = build_results(1);
+    (results.run.id, results.run.spec.mismatches_of) = (RunId(2), Some(RunId(1)));
+    let mut report = build_report(&results, "");
+    report.compare_with(&build_report(&baseline, ""));
+    let statuses = report.baseline.unwrap().changes.into_iter().map(|change| change.status);
+    assert_eq!(Vec::from_iter(statuses), [ChangeStatus::Gone]);
+}
+
+#[test]
+fn a_short_token_is_marked_only_in_its_own_field() {
+    let mut results = build_results(10);
+    results.run.policy.text += "[shared]\nkeep = ['body.count', 'header.x-step']";
+    let headers = [("content-type", "application/json"), ("x-step", "5"), ("x-customer-id", "5")];
+    let request = MessageView {
+        start_line: "POST /orders/7?shop=8".into(),
+        headers: headers.map(|(name, value)| (name.into(), value.into())).into(),
+        body: r#"{"count":7,"user":5,"ids":[8,5]}"#.into(),
+    };
+    let difference = build_difference("body.total", Disposition::Regression);
+    add_verdict(
+        &mut results,
+        CHECKOUT,
+        vec![difference],
+        Evidence { request, ..Evidence::default() },
+    );
+    let html = render_html(&build_report(&results, "")).replace("&quot;", "'");
+    let html = html.replace(r#"<span class="masked" title="masked">"#, "«").replace("</span>", "»");
+    for expected in [
+        "POST /orders/«7»?shop=«8»",
+        "x-step: 5\nx-customer-id: «5»",
+        "{'count':7,'user':«5»,'ids':[«8»,«5»]}",
+    ] {
+        assert!(html.contains(expected), "no {expected} in {html}");
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::io::{BufWriter, ErrorKind, Write};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use shadowtee_capture::{RunId, ShardId};
 use shadowtee_log::{LogClient, VerdictPageToken};
@@ -11,6 +12,9 @@ use shadowtee_verdict::Verdict;
 
 use super::json_lines::{LineBuffer, LineWriter, split_batches};
 use super::options::{Admin, ConfigOption};
+
+/// A loaded leader can need far more than the default timeout for a page, and an export cannot be resumed.
+const EXPORT_READ_TIMEOUT: Duration = Duration::from_mins(2);
 
 /// Shows what a run found: ledger, verdicts, differences by first cause, refusals and coverage.
 #[derive(clap::Args)]
@@ -107,6 +111,7 @@ async fn write_report(
         Format::Junit => shadowtee_report::render_junit(report),
         Format::Html => shadowtee_report::render_html(report),
         Format::Jsonl => {
+            let log = &log.with_timeout(EXPORT_READ_TIMEOUT);
             write_verdicts(arguments, log, report.run.id).await.map(|()| String::new())?
         }
     };

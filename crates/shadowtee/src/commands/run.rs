@@ -160,7 +160,10 @@ pub async fn start_run(admin: &Admin, arguments: &StartArguments) -> anyhow::Res
         start: arguments.from,
         end: arguments.to,
     };
-    if let Some(id) = arguments.range_of.or(arguments.mismatches_of) {
+    if arguments.from.is_some() {
+        restore_printed_times(controller, &mut request).await?;
+    }
+    if let Some(id) = request.spec.range_of {
         let run = controller.get_run(Some(id)).await?;
         ensure!(
             !Key::load(&config.masking.key_file).is_ok_and(|key| has_other_key(&run.policy, &key)),
@@ -178,6 +181,23 @@ pub async fn start_run(admin: &Admin, arguments: &StartArguments) -> anyhow::Res
         request.start = controller.get_run(Some(id)).await?.end;
     }
     Ok(controller.start_run(request).await?)
+}
+
+/// Times are printed in milliseconds. Replaces a bound of `request` that is the printed time of a run's
+/// bound or of a generation with the exact time.
+async fn restore_printed_times(
+    controller: &ControllerClient,
+    request: &mut RunRequest,
+) -> anyhow::Result<()> {
+    let (runs, generations) =
+        tokio::try_join!(controller.list_runs(), controller.list_generations())?;
+    let bounds = runs.iter().flat_map(|run| [run.start].into_iter().chain(run.end));
+    let times = bounds.chain(generations.iter().map(|generation| generation.timestamp));
+    for bound in request.start.iter_mut().chain(&mut request.end) {
+        let is_printed_as_bound = |time: &Timestamp| time.to_string().parse() == Ok(*bound);
+        *bound = times.clone().filter(is_printed_as_bound).max().unwrap_or(*bound);
+    }
+    Ok(())
 }
 
 /// Returns the specification of a run with `replay.control` on both sides.
@@ -234,6 +254,7 @@ fn build_spec(config: &Config, arguments: &StartArguments) -> anyhow::Result<Run
         control: Some(find_service(config, control)?),
         pace: arguments.speed.map_or(Pace::Maximum, Pace::Multiple),
         mismatches_of: arguments.mismatches_of,
+        range_of: arguments.range_of.or(arguments.mismatches_of),
         replay,
         egress: config.egress.clone(),
         database: config.database.clone(),

@@ -93,6 +93,7 @@ fn build_spec(config: &Config, arguments: &Arguments) -> anyhow::Result<RunSpec>
         control: Some(find_side("control", &arguments.control, &config.replay.control)?),
         pace: Pace::Maximum,
         mismatches_of: None,
+        range_of: None,
         replay: config.replay.clone(),
         egress: config.egress.clone(),
         database: config.database.clone(),

@@ -142,6 +142,7 @@ async fn check_pages_in_browser(demo: &Demo, ui: &Ui, run: &str) {
     assert_eq!(report["accepted_differences"][0]["reason"], MARKUP);
     assert_eq!(report["differences"].as_array().unwrap().len(), 0);
 
+    browser.click("//button[.='Revoke…']").await;
     browser.click("//button[.='Revoke']").await;
     browser.find("//h3/a[contains(., '/v1/charges repeated')]").await;
     assert_contains(
@@ -149,7 +150,7 @@ async fn check_pages_in_browser(demo: &Demo, ui: &Ui, run: &str) {
         "repeated",
     );
     browser.click("//a[.='Audit log']").await;
-    let audit_log = browser.read_text("//h1[.='Audit log']/following-sibling::table").await;
+    let audit_log = browser.read_text("//div[@class='audit']/table").await;
     for action in [
         &format!("added to run {run}"),
         &format!("removed from run {run}"),

@@ -6,3 +6,5 @@ mod fixture;
 mod outages;
 mod pages;
 mod replays;
+mod sign_off;
+mod stale_pages;

@@ -35,15 +35,21 @@ async fn check_default_baseline(fixture: &Fixture) {
 async fn check_log_outage(fixture: &Fixture) {
     let (browser, names) = (&fixture.browser, ["log-1", "log-2"]);
     let nodes = names.map(|name| fixture.find_node(name));
+    let check_outage_page = async || {
+        let text = browser.read_text("//main[h1='503 Service Unavailable']").await;
+        names.iter().for_each(|name| assert_contains(&text, name));
+        assert!(!text.contains("controller is unavailable"), "{text}");
+    };
+    fixture.open_page("/runs/1").await;
     nodes.iter().for_each(|node| node.send_signal(Signal::STOP));
+    browser.click("//button[.='Replay all requests']").await;
+    check_outage_page().await;
     fixture.open_page("/nodes").await;
     for name in names {
         browser.find(&format!("//tr[td='{name}'][td='does not answer']")).await;
     }
     fixture.open_page("/runs/1").await;
-    let text = browser.read_text("//main[h1='503 Service Unavailable']").await;
-    names.iter().for_each(|name| assert_contains(&text, name));
-    assert!(!text.contains("controller is unavailable"), "{text}");
+    check_outage_page().await;
     nodes.iter().for_each(|node| node.send_signal(Signal::CONT));
     browser.find("//h1[.='Run 1: faulty']").await;
 }
@@ -66,6 +72,14 @@ async fn check_broken_candidate(fixture: &Fixture) {
     browser.click("//button[.='Cancel…']").await;
     browser.click("//button[.='Cancel the run']").await;
     browser.find("//div[starts-with(., 'cancelled')]").await;
+    fixture.open_page("/runs/2/sign-off.html").await;
+    let page = browser.read_text("//main").await;
+    for expected in
+        ["None of them was compared.", "1 not replayed", "the setting CURRENCY is missing"]
+    {
+        assert_contains(&page, expected);
+    }
+    assert!(!page.contains("sent again"), "{page}");
 }
 
 /// The UI is that of a follower, which stays up.

@@ -123,12 +123,16 @@ async fn check_search(fixture: &Fixture) {
         "x-step: 55",
     );
     assert_contains(&browser.read_text("//main").await, "The first mismatch is request 21");
+    let token =
+        "//pre/span[@class='masked'][preceding-sibling::text()[1][contains(., 'x-customer-id: ')]]";
+    assert_eq!(browser.read_text(token).await.len(), 1);
     assert_eq!(browser.count_elements(RESULT_ROWS).await, 46);
 
     for (query, expected) in [
         (format!("route=GET+/cart&from={time}&verdict=mismatch&channel=response"), 91),
         (format!("to={time}&verdict=match"), 21),
         ("field=delivery".into(), 1),
+        ("field=Delivery&from=2000-01-01+00:00:00+UTC&to=2200-01-01T00:00%2B01:00".into(), 1),
         ("channel=rows".into(), 0),
         ("route=GET+/export".into(), 0),
     ] {
@@ -150,7 +154,7 @@ async fn check_acceptance(fixture: &Fixture) {
     };
     let accept = async |reason| {
         submit(reason).await;
-        browser.find("//button[.='Revoke']").await;
+        browser.find("//button[.='Revoke…']").await;
     };
     let open_difference = async || {
         fixture.open_page("/runs/1").await;
@@ -175,6 +179,7 @@ async fn check_acceptance(fixture: &Fixture) {
     assert_eq!(count_accepted(), 1);
     assert_contains(&browser.read_text(GATE).await, "body.fees.delivery changed");
     browser.find("//table//a[.='response: body.fees changed type']").await;
+    browser.click("//button[.='Revoke…']").await;
     browser.enter_text("approver", "second manager").await;
     browser.click("//button[.='Revoke']").await;
     browser.find("//h3/a[.='response: body.fees changed type']").await;
@@ -214,8 +219,14 @@ async fn check_sign_off(fixture: &Fixture) {
         assert!(width.await.unwrap().as_u64().unwrap() <= 390, "{target} is too wide");
     }
     assert_eq!(browser.read_text("//td[@data-label='candidate']//mark").await, "1000");
-    assert_contains(&browser.read_text("//td[@data-label='accepted by']").await, "release manager");
-    assert!(browser.read_text("//td[@data-label='at']").await.ends_with('Z'));
+    let approval = browser.read_text("//p[@class='approval']").await;
+    assert!(approval.starts_with("Accepted by release manager"), "{approval}");
+    assert_contains(&approval, &format!(" UTC: {LONG_REASON}"));
+    fixture.open_page("/audit").await;
+    let script =
+        "let table = document.querySelector('table'); return table.scrollWidth - table.clientWidth";
+    assert_eq!(browser.client.execute(script, vec![]).await.unwrap(), 0);
+    fixture.open_page("/runs/1/sign-off.html").await;
     browser.set_viewport_width(1280).await;
     assert_eq!(
         browser.read_text("//h2[.='What is wrong']/following-sibling::ol/li").await,
@@ -242,6 +253,8 @@ async fn check_baseline(fixture: &Fixture) {
     ];
     assert_eq!(Vec::from_iter(changes.lines().skip(1)), expected);
     let report = fixture.read_json("report --baseline 1");
+    // Only a request after the range has had `coupon`.
+    assert!(!report.to_string().contains("coupon"), "{report}");
     assert_eq!(report["baseline"]["changes"][2]["status"], "gone");
     // The later drops are outside this run's range too.
     assert_contains(&report["untested"].to_string(), "1 captures were dropped as body_too_large");

@@ -27,6 +27,7 @@ async fn a_user_follows_a_run_and_replays_its_mismatches() {
     fixture.run_command(0, "run stop --wait");
     check_unfinished_replay(&fixture).await;
     check_fix(&fixture).await;
+    check_replay_against_control(&fixture).await;
     check_read_only_access(&fixture).await;
 }
 
@@ -93,6 +94,23 @@ async fn check_fix(fixture: &Fixture) {
     fixture.browser.find("//h1[.='Run 4: fixed']").await;
     fixture.run_command(0, "run stop 4 --wait");
     assert_contains(&fixture.run_command(0, "report --check"), "Release gate: passed");
+}
+
+/// Runs 4 and 5 have the range of run 1, and no difference.
+async fn check_replay_against_control(fixture: &Fixture) {
+    let browser = &fixture.browser;
+    for (source_id, id, baseline) in [(1, 5, "Run 1: faulty"), (4, 6, "Run 4: fixed")] {
+        fixture.open_page(&format!("/runs/{source_id}")).await;
+        browser.click("//option[starts-with(., 'correct,')]").await;
+        browser.click("//button[.='Replay all requests']").await;
+        browser.find(&format!("//h1[.='Run {id}: correct']")).await;
+        fixture.run_command(0, &format!("run stop {id} --wait"));
+        fixture.open_page(&format!("/runs/{id}")).await;
+        browser.find("//h2[.='Release gate: passed']").await;
+        assert_eq!(browser.read_text("//a[@aria-current]").await, baseline);
+    }
+    let note = browser.read_text("//h2[.='Changes since the baseline']/following-sibling::p").await;
+    assert_contains(&note, "There are no changes");
 }
 
 async fn check_read_only_access(fixture: &Fixture) {

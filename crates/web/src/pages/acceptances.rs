@@ -1,7 +1,7 @@
 //! A run's accepted differences, and the forms that revoke them.
 
 use maud::{Markup, html};
-use shadowtee_cluster::Run;
+use shadowtee_cluster::{Acceptance, Run};
 use shadowtee_report::{Report, describe_difference, describe_group, format_count, render_values};
 
 use super::difference::build_difference_url;
@@ -35,31 +35,27 @@ pub fn render_acceptances(run: &Run, report: &Report, access: Access) -> Markup 
     }
 }
 
+/// The name is entered on the next page, since this one may reload.
 fn render_revocations(run: &Run) -> Markup {
-    let render_form = |inputs: Markup, description: Markup| {
+    let render_form = |name: DifferenceName, description: Markup| {
         html! {
             div.actions {
-                form method="post" action={ "/runs/" (run.id) "/revoke" } {
-                    (inputs)
-                    input name="approver" aria-label="Your name" placeholder="Your name" autocomplete="name";
-                    button { "Revoke" } (description)
-                }
+                form action={ "/runs/" (run.id) "/revoke" } { (name.render_input()) button { "Revoke…" } (description) }
             }
         }
     };
     html! {
         @for it in &run.acceptances {
-            @let description = describe_difference(&it.location, it.kind, &it.status_change);
-            (render_form(
-                DifferenceName::new(&it.location, it.kind, &it.status_change).render_input(),
-                html! { (it.location.route) " " code { (description) } },
-            ))
+            @let name = DifferenceName::new(&it.location, it.kind, &it.status_change);
+            (render_form(DifferenceName { accepted_at: Some(it.time), ..name }, render_difference(it)))
         }
         @for rule in &run.accepted_rules {
-            (render_form(
-                html! { input type="hidden" name="route" value=[&rule.route]; input type="hidden" name="field" value=(rule.field); },
-                html! { code { (rule) } },
-            ))
+            @let (route, field) = (rule.route.clone().unwrap_or_default(), rule.field.clone());
+            (render_form(DifferenceName { route, field, ..DifferenceName::default() }, html! { code { (rule) } }))
         }
     }
+}
+
+pub fn render_difference(Acceptance { location, kind, status_change, .. }: &Acceptance) -> Markup {
+    html! { (location.route) " " code { (describe_difference(location, *kind, status_change)) } }
 }

@@ -1,15 +1,17 @@
-//! The questions that precede a change of a run that cannot be undone.
+//! The questions that precede a change of a run. These pages do not reload.
 
 use std::sync::Arc;
 
 use axum::Extension;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use maud::html;
 use shadowtee_capture::RunId;
 use shadowtee_cluster::Run;
 
+use super::acceptances::render_difference;
 use crate::Backend;
+use crate::actions::DifferenceForm;
 use crate::auth::Access;
 use crate::error::PageError;
 use crate::layout::Page;
@@ -34,6 +36,41 @@ pub async fn confirm_cancel(
     Ok(render_confirmation(id, "Cancel", consequence))
 }
 
+pub async fn confirm_revocation(
+    State(backend): State<Arc<Backend>>,
+    Extension(access): Extension<Access>,
+    Path(id): Path<RunId>,
+    Query(mut form): Query<DifferenceForm>,
+) -> Result<Page, PageError> {
+    let name = form.take_name()?;
+    let run = get_editable_run(&backend, access, id).await?;
+    let (acceptances, rules) = name.list_revoked(&run)?;
+    if acceptances.is_empty() && rules.is_empty() {
+        let message = "This difference is not accepted, so there is nothing to revoke.";
+        return Err(PageError::new(StatusCode::CONFLICT, message).with_run(id));
+    }
+    let content = html! {
+        @for it in acceptances {
+            p { (render_difference(it)) " was accepted at " (it.time) " by " (it.approver) ": " q { (it.reason) } }
+        }
+        @for rule in rules { p { code { (rule) } } }
+        form.actions method="post" action={ "/runs/" (id) "/revoke" } {
+            (name.render_input())
+            input name="approver" aria-label="Your name" placeholder="Your name" autocomplete="name";
+            button { "Revoke" }
+            a href={ "/runs/" (id) } { "Keep it" }
+        }
+    };
+    Ok(Page::new(format!("Revoke an acceptance of run {id}?"), content))
+}
+
+async fn get_editable_run(backend: &Backend, access: Access, id: RunId) -> Result<Run, PageError> {
+    if access != Access::Admin {
+        return Err(PageError::for_missing_admin_token());
+    }
+    backend.controller.get_run(Some(id)).await.map_err(PageError::from_lookup)
+}
+
 /// Fails unless an admin asks about an existing run for which `is_applicable` is true.
 async fn check_run(
     backend: &Backend,
@@ -42,10 +79,7 @@ async fn check_run(
     is_applicable: fn(&Run) -> bool,
     objection: &str,
 ) -> Result<(), PageError> {
-    if access != Access::Admin {
-        return Err(PageError::for_missing_admin_token());
-    }
-    let run = backend.controller.get_run(Some(id)).await.map_err(PageError::from_lookup)?;
+    let run = get_editable_run(backend, access, id).await?;
     let build_error = || PageError::new(StatusCode::CONFLICT, format!("Run {id} {objection}."));
     if is_applicable(&run) { Ok(()) } else { Err(build_error().with_run(id)) }
 }

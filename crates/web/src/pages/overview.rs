@@ -38,7 +38,7 @@ const MAX_BASELINE_COUNT: usize = 8;
 
 #[derive(Deserialize)]
 pub struct OverviewOptions {
-    /// The run to compare with. Default: the newest earlier one with verdicts on the same range.
+    /// The run to compare with. Default: see [`load_default_baseline`].
     baseline: Option<RunId>,
     /// Whether each finding lists all its differences.
     #[serde(default)]
@@ -53,7 +53,7 @@ pub async fn show_sign_off(
 }
 
 /// Returns the report of the newest earlier run that covers the range of `run` and has verdicts. The
-/// run whose mismatches it replays is the first choice, and a cancelled or partial run is the last.
+/// run that it replays is the first choice, and a cancelled or partial run is the last.
 async fn load_default_baseline(
     backend: &Backend,
     run: &Run,
@@ -65,7 +65,11 @@ async fn load_default_baseline(
     candidates.sort_by_key(|other| {
         let is_incomplete =
             other.state == RunState::Cancelled || other.spec.mismatches_of.is_some();
-        (run.spec.mismatches_of != Some(other.id), is_incomplete)
+        (
+            run.spec.mismatches_of != Some(other.id),
+            is_incomplete,
+            run.spec.range_of != Some(other.id),
+        )
     });
     for candidate in candidates {
         let (_, report) = backend.load_report(candidate.id).await?;

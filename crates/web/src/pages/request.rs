@@ -98,7 +98,8 @@ fn render_message(
         pre {
             (masked_values.render_text(start_line)) "\n"
             @for (name, value) in headers.iter() {
-                (name) ": " @if name == "authorization" { "(not shown)" } @else { (masked_values.render_text(&String::from_utf8_lossy(value))) } "\n"
+                @let value = if name == "authorization" { "(not shown)".into() } else { String::from_utf8_lossy(value) };
+                (masked_values.render_text(&format!("{name}: {value}"))) "\n"
             }
             (masked_values.render_excerpt(&String::from_utf8_lossy(body), MAX_BODY_BYTES))
             @if body.len() > MAX_BODY_BYTES { " (" (body.len()) " bytes)" }

@@ -70,12 +70,9 @@ async fn load_gate_result(backend: &Backend, run: &Run) -> Result<Markup, PageEr
 
 pub async fn show_audit_log(State(backend): State<Arc<Backend>>) -> Result<Page, PageError> {
     let entries = backend.controller.get_audit_log().await?;
-    let rows = entries
-        .iter()
-        .rev()
-        .map(|entry| html! { td { (entry.time) } td { (entry.actor) } td.text { (entry.action) } });
-    Ok(Page::new(
-        "Audit log",
-        render_table(&["time", "from", "change"], rows, "Nothing has been changed."),
-    ))
+    let rows = entries.iter().rev().map(
+        |entry| html! { td.muted { (entry.time) } td { (entry.actor) } td.text { (entry.action) } },
+    );
+    let table = render_table(&["time", "from", "change"], rows, "Nothing has been changed.");
+    Ok(Page::new("Audit log", html! { div.audit { (table) } }))
 }

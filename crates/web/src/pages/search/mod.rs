@@ -1,5 +1,6 @@
 //! Finds the requests of a run by route, time, verdict, difference or header.
 
+mod period;
 mod scan;
 
 use std::sync::Arc;

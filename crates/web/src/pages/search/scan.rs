@@ -1,7 +1,6 @@
 //! Parses the search form, and scans a run's verdicts in the order of their captures.
 
 use std::collections::HashSet;
-use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use shadowtee_capture::{CaptureId, Headers, ShardId, Timestamp};
@@ -10,6 +9,7 @@ use shadowtee_log::{LogClient, LogError, TimeRange};
 use shadowtee_verdict::{Difference, Disposition, Location, Verdict, VerdictKind};
 
 use super::Filter;
+use super::period::parse_period;
 
 const MAX_RESULT_COUNT: usize = 100;
 /// A search that has taken this long shows what it has found, with a link that continues it.
@@ -48,9 +48,11 @@ pub struct SearchResult {
 impl<'a> Search<'a> {
     pub fn parse(filter: &'a Filter) -> Result<Self, String> {
         let parse_time = |name, text: &str, default| match text.trim() {
-            "" => Ok(default),
-            text => Timestamp::from_str(text).map_err(|_| {
-                format!("{name} must be a time in UTC, such as 2027-01-07T12:00:00Z.")
+            "" => Ok(default..=default),
+            text => parse_period(text).ok_or_else(|| {
+                format!(
+                    "{name} must be a time, such as 2027-01-07 12:00 or 2027-01-07T13:00:05+01:00."
+                )
             }),
         };
         let header = match filter.header.split_once(':') {
@@ -62,9 +64,8 @@ impl<'a> Search<'a> {
             "" => None,
             text => serde_json::from_str(text).map_err(|_| "The link is damaged.")?,
         };
-        let from = parse_time("From", &filter.from, Timestamp(0))?;
-        let last_offset = get_precision(&filter.to) - Duration::from_nanos(1);
-        let to = parse_time("To", &filter.to, Timestamp::MAX)? + last_offset;
+        let from = *parse_time("From", &filter.from, Timestamp(0))?.start();
+        let to = *parse_time("To", &filter.to, Timestamp::MAX)?.end();
         if from > to {
             return Err("From must not be after To.".into());
         }
@@ -83,7 +84,7 @@ impl<'a> Search<'a> {
             matches(channel, difference.channel.as_str())
                 && match &self.group {
                     Some(group) => *field == difference.field && is_in_group(difference, group),
-                    None => difference.field.contains(field.trim()),
+                    None => difference.field.to_lowercase().contains(&field.trim().to_lowercase()),
                 }
                 && matches(kind, difference.kind.as_str())
         };
@@ -167,13 +168,6 @@ fn get_position(verdict: &Verdict) -> Position {
     (verdict.timestamp, verdict.capture_id)
 }
 
-/// Returns the unit of the last digit of `time`, and at least the millisecond that pages show.
-fn get_precision(time: &str) -> Duration {
-    let fraction = time.split_once('.').map_or("", |(_, fraction)| fraction);
-    let digit_count = fraction.bytes().take_while(u8::is_ascii_digit).take(3).count();
-    Duration::from_secs(1) / 10_u32.pow(digit_count as u32)
-}
-
 fn is_in_group(difference: &Difference, (status_change, parts): &GroupParts) -> bool {
     difference.get_status_change().map(|change| change.to_string()) == *status_change
         && parts
@@ -251,6 +245,7 @@ mod tests {
         };
         for (field, from, to, expected) in [
             ("total", "12:00:00Z", "12:00:00Z", Some(true)),
+            ("Total", "12:00", "12:00", Some(true)),
             ("tip", "12:00:00Z", "12:00:00Z", Some(false)),
             ("total", "12:00:00Z", "12:00:00.4Z", Some(false)),
             ("total", "12:00:01Z", "12:00:00Z", None),
