@@ -12,6 +12,7 @@ use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Row, SimpleQueryMessage, Statement};
 
 use super::StatementError;
+use super::locations::RowLocations;
 use super::plan::{Group, Write};
 use super::sql::{Output, ROW_COUNT_MARKER, Shape, format_statement, format_truncation};
 use super::target::Target;
@@ -29,14 +30,16 @@ pub(super) struct Executor {
     output: Output,
     /// Whether a truncation is written as a `DELETE`.
     pub(super) replaces_truncations: bool,
+    /// Present if the server keeps the past versions of rows.
+    pub(super) row_locations: Option<RowLocations>,
     /// Is removed from each schema that starts with it.
     pub(super) schema_prefix: String,
     /// That of the database's generation.
     pub(super) change_log: Option<Arc<ChangeLogDescription>>,
     pub(super) targets: Vec<Target>,
     target_indexes: HashMap<Arc<TableSchema>, usize>,
-    /// By target, and by whether the statement takes arrays.
-    statements: HashMap<(usize, bool), HashMap<Shape, Statement>>,
+    /// By target, by whether the statement takes arrays, and by whether it remembers locations.
+    statements: HashMap<(usize, bool, bool), HashMap<Shape, Statement>>,
 }
 
 /// A prepared statement and its parameters.
@@ -64,6 +67,7 @@ impl Executor {
             client,
             output,
             replaces_truncations: false,
+            row_locations: None,
             schema_prefix: String::new(),
             change_log: None,
             targets,
@@ -137,10 +141,15 @@ impl Executor {
                 continue;
             }
             let is_batch = write_indexes.len() > 1;
-            let statements = self.statements.entry((*target_index, is_batch)).or_default();
+            let target = &self.targets[*target_index];
+            let settings = (self.row_locations.as_mut())
+                .filter(|_| shape.operation == RowOperation::Update && target.is_key_unique)
+                .and_then(|it| it.assign_settings(rows().map(|write| write.hash_keys(target)[0])));
+            let kind = (*target_index, is_batch, settings.is_some());
+            let statements = self.statements.entry(kind).or_default();
             if !statements.contains_key(shape) {
-                let target = &self.targets[*target_index];
-                let text = format_statement(target, shape, is_batch, self.output)?;
+                let output = if settings.is_some() { Output::Locations } else { self.output };
+                let text = format_statement(target, shape, is_batch, output)?;
                 statements.insert(shape.clone(), self.client.prepare(&text).await?);
             }
             let columns = (shape.assigned_columns.iter().map(|&index| (index, true)))
@@ -157,6 +166,9 @@ impl Executor {
                 });
             }
             parameters.push(Box::new(write_indexes.len() as i32));
+            if let Some(settings) = settings {
+                parameters.push(Box::new(settings));
+            }
             executions.push(Execution { group, statement: statements[shape].clone(), parameters });
         }
         Ok(executions)

@@ -3,6 +3,7 @@
 //! The follower's [`SourceWriter`] and an overlay's [`RowWriter`] share the statements.
 
 mod executor;
+mod locations;
 mod lookup;
 mod patch;
 mod patch_sql;
@@ -115,6 +116,7 @@ impl RowWriter {
         client.batch_execute(&script).await.describe_sql("prepare the session of a row writer")?;
         let mut executor = Executor::create(client, Output::CheckedCount).await?;
         executor.replaces_truncations = keeps_past_states;
+        executor.row_locations = keeps_past_states.then(Default::default);
         executor.schema_prefix = crate::format_schema_prefix(database.name);
         executor.change_log = change_log;
         Ok(Self { executor, triggers: None, clock_function: None, is_interrupted: false })

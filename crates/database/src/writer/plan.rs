@@ -138,7 +138,7 @@ impl<'a> Write<'a> {
     }
 
     /// Returns hashes of the row's key before and after the write.
-    fn hash_keys(&self, target: &Target) -> [u64; 2] {
+    pub(super) fn hash_keys(&self, target: &Target) -> [u64; 2] {
         let images = match self.operation {
             RowOperation::Insert => [self.new_values; 2],
             RowOperation::Delete => [self.old_values; 2],

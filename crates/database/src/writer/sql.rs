@@ -25,6 +25,9 @@ pub(super) struct Shape {
 pub(super) enum Output {
     /// Nothing. The server refuses a wrong row count, so a commit can be sent without waiting.
     CheckedCount,
+    /// Like `CheckedCount`, for an update by a unique key. A further parameter names a setting for each row. The row
+    /// is first looked for at that setting's `ctid`, and its new `ctid` is stored there.
+    Locations,
     /// For each row: its position among the parameters from 1, the OID of its table or partition,
     /// and its old and new values as arrays of text. Inserted rows are in order, without positions.
     Images,
@@ -64,6 +67,8 @@ pub(super) fn format_statement(
     }
     let (rows, no_image) = (target.format_rows(), || "'{}'::text[]".to_owned());
     let image = format_image(target, shape, "target");
+    let setting_index = if is_batch { "source.position" } else { "1" };
+    let setting = format!("(${}::text[])[{setting_index}]", value_count + 2);
     let (statement, position, old_image, new_image) = match shape.operation {
         RowOperation::Insert => {
             // The follower must have production's values, so only a shadow database takes placeholders.
@@ -86,7 +91,10 @@ pub(super) fn format_statement(
             let statement = format!(
                 "UPDATE {rows} AS target SET {} FROM {source}{}",
                 assignments.collect::<Vec<_>>().join(", "),
-                format_lookup(target, shape, output == Output::Images, is_located)?
+                match output {
+                    Output::Locations => format_location_lookup(target, shape, &setting)?,
+                    _ => format_lookup(target, shape, output == Output::Images, is_located)?,
+                }
             );
             (statement, "source.position", "previous.image".into(), image)
         }
@@ -96,16 +104,20 @@ pub(super) fn format_statement(
             (statement, "source.position", image, no_image())
         }
     };
-    Ok(match output {
+    let result = match output {
         Output::Images => {
-            format!("{statement} RETURNING {position}, target.tableoid, {old_image}, {new_image}")
+            return Ok(format!(
+                "{statement} RETURNING {position}, target.tableoid, {old_image}, {new_image}"
+            ));
         }
-        Output::CheckedCount => format!(
-            "WITH changed AS ({statement} RETURNING 1) \
-             SELECT ('{ROW_COUNT_MARKER}' || count(*))::integer FROM changed \
-             HAVING count(*) <> {row_count}"
-        ),
-    })
+        Output::CheckedCount => "1".into(),
+        Output::Locations => format!("set_config({setting}, target.ctid::text, false)"),
+    };
+    Ok(format!(
+        "WITH changed AS ({statement} RETURNING {result}) \
+         SELECT ('{ROW_COUNT_MARKER}' || count(*))::integer FROM changed \
+         HAVING count(*) <> {row_count}"
+    ))
 }
 
 /// Returns a statement that empties `tables`.
@@ -153,6 +165,45 @@ fn format_located_source(
     ))
 }
 
+/// Returns the condition that the row `alias` has the old values of `source`, or only their key.
+fn format_match(
+    target: &Target,
+    shape: &Shape,
+    alias: &str,
+    has_only_key: bool,
+) -> Result<String, StatementError> {
+    let mut condition = String::from("true");
+    for (number, &index) in (shape.assigned_columns.len() + 1..).zip(&shape.matched_columns) {
+        let column = target.get_column(index)?;
+        let (value, is_key) = (format!("source.value_{number}"), target.key.contains(&index));
+        if is_key || !has_only_key {
+            condition += &format!(" AND {}", column.format_equality(alias, &value, is_key));
+        }
+    }
+    Ok(condition)
+}
+
+/// Like [`format_lookup`] for a unique key, which it uses only if the row is not at the `ctid` in `setting`.
+fn format_location_lookup(
+    target: &Target,
+    shape: &Shape,
+    setting: &str,
+) -> Result<String, StatementError> {
+    let (rows, stored_key) = (target.format_rows(), format_match(target, shape, "stored", true)?);
+    // `IS TRUE` keeps the planner from the key's index, but also from skipping the other partitions.
+    let suffix = if target.is_partitioned { "" } else { " IS TRUE" };
+    Ok(format!(
+        ", LATERAL (SELECT coalesce( \
+               (SELECT stored.ctid FROM {rows} AS stored \
+                WHERE stored.ctid = nullif(current_setting({setting}, true), '')::tid \
+                  AND ({stored_key}){suffix}), \
+               (SELECT stored.ctid FROM {rows} AS stored WHERE {stored_key})) AS location \
+             OFFSET 0) previous \
+         WHERE target.ctid = previous.location AND ({}){suffix}",
+        format_match(target, shape, "target", true)?
+    ))
+}
+
 /// Returns the rest of a `FROM` list, and the condition that joins `target` to `source`. Without a
 /// unique key, it selects any one row that has all of the values.
 fn format_lookup(
@@ -161,17 +212,7 @@ fn format_lookup(
     needs_image: bool,
     is_located: bool,
 ) -> Result<String, StatementError> {
-    let format_condition = |alias: &str, has_only_key: bool| {
-        let mut condition = String::from("true");
-        for (number, &index) in (shape.assigned_columns.len() + 1..).zip(&shape.matched_columns) {
-            let column = target.get_column(index)?;
-            let (value, is_key) = (format!("source.value_{number}"), target.key.contains(&index));
-            if is_key || !has_only_key {
-                condition += &format!(" AND {}", column.format_equality(alias, &value, is_key));
-            }
-        }
-        Ok::<_, StatementError>(condition)
-    };
+    let format_condition = |alias, has_only_key| format_match(target, shape, alias, has_only_key);
     if target.is_key_unique && !needs_image {
         return Ok(format!(" WHERE {}", format_condition("target", true)?));
     }

@@ -158,3 +158,49 @@ async fn restores_a_row_that_violates_a_constraint_that_is_not_valid() {
     assert_contains(&format!("{result:?}"), "positive");
     assert_eq!(stream.read_committed().await.unwrap().transactions, []);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_applier_finds_a_recently_updated_row_without_its_index() {
+    const ROUND_COUNT: usize = 50;
+    let schema = "CREATE TABLE counters (id int PRIMARY KEY, total int);
+        CREATE TABLE parts (id int PRIMARY KEY, total int) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF parts FOR VALUES FROM (0) TO (10);
+        CREATE TABLE high PARTITION OF parts FOR VALUES FROM (10) TO (20);
+        INSERT INTO counters SELECT id, 0 FROM generate_series(1, 3) id;
+        INSERT INTO parts VALUES (1, 0), (11, 0); ALTER TABLE counters OWNER TO app;
+        ALTER TABLE parts OWNER TO app";
+    let fixture =
+        Fixture::create_with_programs(&find_system_programs(), schema, KEEP_ALL_POLICY).await;
+    let [source, copy] = [fixture.start_shadow().await, fixture.start_shadow().await];
+    let mut stream = source.database.get_first_database().open_change_stream().await.unwrap();
+    let mut writer = copy.database.get_first_database().open_applier().await.unwrap();
+    let mut repeat_script = async |script: &str| {
+        source.query(script).await;
+        let [transaction] = create_transactions(&read_rows(&mut stream).await);
+        writer.apply_in_subtransactions(&[Arc::new(transaction)], "SELECT 1").await.unwrap();
+    };
+    for _ in 0..ROUND_COUNT {
+        repeat_script("UPDATE counters SET total = total + 1 WHERE id = 1").await;
+        repeat_script(
+            "UPDATE counters SET total = total + id; UPDATE parts SET total = total + id",
+        )
+        .await;
+    }
+    // Each of these leaves a remembered location without its row.
+    for script in [
+        "DELETE FROM counters WHERE id = 1; INSERT INTO counters VALUES (1, 7)",
+        "UPDATE counters SET id = 4 WHERE id = 2; UPDATE counters SET id = 2 WHERE id = 3",
+        "DELETE FROM parts WHERE id = 11; UPDATE parts SET id = 11",
+    ] {
+        repeat_script(script).await;
+        repeat_script(
+            "UPDATE counters SET total = total + id; UPDATE parts SET total = total + id",
+        )
+        .await;
+    }
+    query_text(writer.client(), "SELECT pg_stat_force_next_flush()").await;
+    let query = "SELECT sum(idx_scan) FROM pg_stat_user_tables";
+    let scan_count: usize = query_text(writer.client(), query).await.parse().unwrap();
+    assert!((1..ROUND_COUNT).contains(&scan_count), "scan_count = {scan_count}");
+    assert_eq!(dump_tables(&copy).await, dump_tables(&source).await);
+}
