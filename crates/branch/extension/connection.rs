@@ -92,24 +92,30 @@ pub unsafe fn initialize() {
     assert!(libc::dladdr(initialize as *const c_void, &mut symbol) != 0, "dladdr failed");
     let directory = get_directory(CStr::from_ptr(symbol.file_name).to_bytes());
     DIRECTORY.set(directory);
-    let path = pg::psprintf(
-        c"%.*s%.*s".as_ptr(),
-        directory.len() as c_int,
-        directory.as_ptr(),
-        MEMORY_FILE_NAME.len() as c_int,
-        MEMORY_FILE_NAME.as_ptr(),
-    );
-    let descriptor = libc::open(path, libc::O_RDWR);
-    assert!(descriptor >= 0, "cannot open {:?} for writing", CStr::from_ptr(path));
+    let descriptor = receive_memory(directory);
     let size = libc::lseek(descriptor, 0, libc::SEEK_END) as usize;
     let protection = libc::PROT_READ | libc::PROT_WRITE;
     let header: *const Header =
         libc::mmap(null_mut(), size, protection, libc::MAP_SHARED, descriptor, 0).cast();
-    assert!(header as isize != -1, "cannot map {size} bytes of {:?}", CStr::from_ptr(path));
+    assert!(header as isize != -1, "cannot map {size} bytes of shared memory");
     libc::close(descriptor);
     HEADER.set(Some(&*header));
     let branch_count = size.saturating_sub(size_of::<Header>()) / size_of::<BranchMemory>();
     BRANCHES.set(slice::from_raw_parts(header.add(1).cast(), branch_count));
+}
+
+/// Returns the descriptor of the shared memory, which the worker sends on a socket in `directory`.
+unsafe fn receive_memory(directory: &[u8]) -> c_int {
+    let mut address = libc::UnixAddress { family: libc::AF_UNIX, path: [0; 108] };
+    let path = directory.iter().chain(MEMORY_FILE_NAME.as_bytes());
+    address.path.iter_mut().zip(path).for_each(|(target, &byte)| *target = byte);
+    let socket = libc::socket(libc::AF_UNIX.into(), libc::SOCK_STREAM, 0);
+    let result = libc::connect(socket, &address, size_of::<libc::UnixAddress>() as u32);
+    assert!(result == 0, "cannot connect to the socket {MEMORY_FILE_NAME}");
+    let (_, descriptor) = crate::handover::receive_assignment(socket);
+    assert!(descriptor >= 0, "the socket {MEMORY_FILE_NAME} has sent no descriptor");
+    libc::close(socket);
+    descriptor
 }
 
 pub fn set_assignment(assignment: Assignment) {

@@ -25,7 +25,7 @@ unsafe fn is_handover_socket(listener: c_int) -> bool {
 }
 
 /// Returns the assignment, if one arrived, and the passed descriptor or -1.
-unsafe fn receive_assignment(socket: c_int) -> (Option<Assignment>, c_int) {
+pub unsafe fn receive_assignment(socket: c_int) -> (Option<Assignment>, c_int) {
     let mut request =
         libc::PollRequest { descriptor: socket, events: libc::POLLIN, returned_events: 0 };
     // With one valid descriptor, only a signal makes `poll` fail.

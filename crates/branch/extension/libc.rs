@@ -2,7 +2,6 @@
 
 use core::ffi::{c_char, c_int, c_void};
 
-pub const O_RDWR: c_int = 2;
 pub const SEEK_END: c_int = 2;
 pub const PROT_READ: c_int = 1;
 pub const PROT_WRITE: c_int = 2;
@@ -10,6 +9,7 @@ pub const MAP_SHARED: c_int = 1;
 pub const RTLD_NEXT: isize = -1;
 pub const POLLIN: i16 = 1;
 pub const AF_UNIX: u16 = 1;
+pub const SOCK_STREAM: c_int = 1;
 pub const MSG_DONTWAIT: c_int = 0x40;
 pub const ETIMEDOUT: c_int = 110;
 pub const FUTEX_WAIT: c_int = 0;
@@ -84,6 +84,7 @@ unsafe extern "C" {
     pub fn accept4(socket: c_int, address: *mut c_void, length: *mut u32, flags: c_int) -> c_int;
     pub fn atexit(function: extern "C" fn()) -> c_int;
     pub fn close(descriptor: c_int) -> c_int;
+    pub fn connect(socket: c_int, address: *const UnixAddress, length: u32) -> c_int;
     pub fn dladdr(address: *const c_void, info: *mut SymbolInfo) -> c_int;
     pub fn dlsym(handle: isize, name: *const c_char) -> *const c_void;
     pub fn epoll_pwait(
@@ -105,9 +106,9 @@ unsafe extern "C" {
         offset: i64,
     ) -> *mut c_void;
     pub fn mprotect(address: usize, length: usize, protection: c_int) -> c_int;
-    pub fn open(path: *const c_char, flags: c_int, ...) -> c_int;
     pub fn poll(requests: *mut PollRequest, count: u64, timeout_milliseconds: c_int) -> c_int;
     pub fn recvmsg(socket: c_int, message: *mut Message, flags: c_int) -> isize;
+    pub fn socket(domain: c_int, kind: c_int, protocol: c_int) -> c_int;
     pub fn syscall(number: i64, ...) -> i64;
     pub fn unsetenv(name: *const c_char) -> c_int;
 }

@@ -48,7 +48,7 @@ pub struct Extension {
 }
 
 impl Extension {
-    /// Writes the library and the shared memory to the empty `directory`. The server must be able to
+    /// Writes the library and the shared memory's socket to the empty `directory`. The server must be able to
     /// write to the directory and its files, and must have it in `unix_socket_directories`. No
     /// service may see it.
     pub fn create(
@@ -76,8 +76,7 @@ impl Extension {
         }))
     }
 
-    /// Removes the name of the shared memory's file, which the server maps once as it starts. The file is
-    /// sparse, but a tool that reads or copies the directory would get many gigabytes.
+    /// Removes the socket from which the server receives the shared memory once, as it starts.
     pub fn unlink_memory(&self) -> std::io::Result<()> {
         fs::remove_file(self.socket_path.with_file_name(MEMORY_FILE_NAME))
     }

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::path::Path;
 use std::time::Duration;
 
@@ -30,7 +30,7 @@ pub(crate) async fn connect(path: &Path) -> io::Result<UnixStream> {
 /// Assigns `service_connection`, or without one `stream` itself, to a branch. The stream is new, so
 /// its buffer has room.
 pub(crate) fn send_assignment(
-    stream: &UnixStream,
+    stream: &impl AsFd,
     branch_index: usize,
     service_connection: Option<BorrowedFd>,
     is_replica: bool,
