@@ -20,6 +20,8 @@ use crate::checked_file;
 const OPEN_EXTENSION: &str = "open";
 const STATE_FILE_NAME: &str = "state";
 const STATE_FORMAT_VERSION: u8 = 1;
+/// Exists in the store's directory while that has every file which the node has ever acknowledged.
+const COMPLETE_FILE_NAME: &str = ".complete";
 const TEMPORARY_FILE_NAME: &str = "new";
 /// Files leave this much, or a quarter of the file system, to captures.
 const MAX_RESERVED_BYTES: u64 = 1 << 30;
@@ -217,6 +219,22 @@ impl FileStore {
             }
         }
         Ok(Self { directory, files: Mutex::new(files) })
+    }
+
+    /// Whether the last `set_complete` was for true. That proves nothing on a disk that may be a restored one.
+    pub fn is_complete(&self) -> bool {
+        self.directory.join(COMPLETE_FILE_NAME).exists()
+    }
+
+    /// Records durably whether the store has every file that the node has ever acknowledged. A store without a
+    /// directory records nothing.
+    pub fn set_complete(&self, is_complete: bool) -> io::Result<()> {
+        if is_complete == self.is_complete() || !self.directory.exists() {
+            return Ok(());
+        }
+        let path = self.directory.join(COMPLETE_FILE_NAME);
+        if is_complete { File::create(path).map(drop) } else { fs::remove_file(path) }?;
+        flush_directory(&self.directory)
     }
 
     fn find_file(&self, name: &str) -> Option<Arc<StoredFile>> {

@@ -13,7 +13,9 @@ use tokio::time::{Instant, sleep};
 
 use super::files::FileReplica;
 use crate::files::protocol::{self, METADATA_TIMEOUT, fetch_frames};
-use crate::files::{BlockBucket, BlockId, FILE_BLOCK_BYTES, FileError, FileInfo, FileState};
+use crate::files::{
+    BlockBucket, BlockId, FILE_BLOCK_BYTES, FileError, FileInfo, FileState, FileStore,
+};
 
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// A round copies this many blocks of a file at most, so that a large one delays no other.
@@ -55,6 +57,11 @@ impl FileReplica {
             {
                 self.knows_all_files.store(is_member, Ordering::SeqCst);
             }
+            let is_complete = self.knows_all_files.load(Ordering::SeqCst);
+            let record = move |store: &FileStore| {
+                store.set_complete(is_complete).map_err(FileError::from_cause)
+            };
+            result = self.use_store(record).await.and(result);
             // Afterwards, the writes in flight would make a healthy replica give up its leadership.
             let missing_count = if has_caught_up { 0 } else { self.count_missing_blocks() };
             node.missing_block_count.store(missing_count, Ordering::Relaxed);

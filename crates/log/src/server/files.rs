@@ -40,9 +40,13 @@ impl FileReplica {
         tasks: &mut JoinSet<()>,
     ) -> Result<(), ServerError> {
         let path = shard.objects.node.directory.join(DIRECTORY_NAME);
-        let store = FileStore::open(path.clone());
+        let store = FileStore::open(path.clone()).and_then(|store| {
+            store.set_complete(store.is_complete() && shard.group.is_disk_current())?;
+            Ok(store)
+        });
         let store = Arc::new(store.map_err(|error| ServerError::Storage { path, error })?);
-        let replica = Arc::new(Self { shard, store, knows_all_files: AtomicBool::new(false) });
+        let knows_all_files = AtomicBool::new(store.is_complete());
+        let replica = Arc::new(Self { shard, store, knows_all_files });
         replica.add_methods(router);
         tasks.spawn(replica.clone().run_repair());
         tasks.spawn(replica.clone().run_scrubbing());

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::RETENTION_STEP_COUNT;
 use super::objects::PEER_TIMEOUT;
 use super::shard::Shard;
-use crate::tier::{Location, ObjectId, TierError};
+use crate::tier::{Location, ObjectId, ObjectInfo, TierError};
 use crate::{LogClient, TimeRange, protocol};
 
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(600);
@@ -101,6 +101,23 @@ impl Shard {
             self.objects.mark_damaged(object.id(), &error);
         }
         object.range.after
+    }
+
+    /// Keeps the indexes of the objects in the store that a live run searches for each new session, so that such a run
+    /// continues while the store is down. Any replica can become the leader then.
+    pub async fn run_index_pinning(self: Arc<Self>) {
+        loop {
+            sleep(UPKEEP_INTERVAL).await;
+            let (catalog, closed) =
+                self.group.read_state(|state| (state.catalog.clone(), state.closed));
+            let range = TimeRange { after: closed - self.session_search_time, ..TimeRange::ALL };
+            let is_stored =
+                |it: &&ObjectInfo| it.location != Location::Replicas && it.oldest.is_some();
+            let objects = Vec::from_iter(catalog.get_objects(range).iter().filter(is_stored));
+            if let Err(error) = self.tier.pin_indexes(&objects).await {
+                tracing::debug!(shard = %self.id, %error, "cannot read an object's index");
+            }
+        }
     }
 
     /// Deletes the garbage in `[storage.object_store]` while this replica leads.

@@ -31,6 +31,8 @@ pub(super) struct Shard {
     pub id: ShardId,
     pub initial_map: ShardMap,
     pub storage: StorageConfig,
+    /// How far before the closed timestamp a live run can search for a new session's earlier requests.
+    pub session_search_time: std::time::Duration,
     pub group: Group<ShardState>,
     pub leadership: watch::Receiver<Leadership>,
     pub clock: Arc<NodeClock>,
@@ -103,6 +105,7 @@ impl Shard {
             id,
             initial_map: config.cluster.shard_map(),
             storage: config.storage.clone(),
+            session_search_time: config.replay.idle_timeout + config.replay.max_lag,
             leadership: group.watch_leadership(),
             index_allocation: group.allocate_space(0).into(),
             append_allocations: Default::default(),

@@ -117,6 +117,7 @@ impl ShardStarter {
         self.tasks.spawn(shard.clone().run_counting());
         self.tasks.spawn(shard.clone().run_directory_upkeep(self.log.clone()));
         self.tasks.spawn(shard.clone().run_store_upkeep());
+        self.tasks.spawn(shard.clone().run_index_pinning());
         if id != ShardId(0) {
             self.tasks.spawn(shard.clone().run_dictionary_copying(self.log.clone()));
         }

@@ -21,6 +21,8 @@ use crate::index::{KeySet, Selection, get_bucket};
 /// The decoded sections of all shards of a node.
 const CACHE_BYTES: u64 = 256 << 20;
 const CACHE_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The footers and key buckets that one shard keeps for an outage of the object store.
+const MAX_PINNED_BYTES: usize = 64 << 20;
 /// An ordered read starts to load this many later blocks, which hides the store's latency.
 const READ_AHEAD_BLOCK_COUNT: usize = 6;
 /// A page ends with the block in which it reaches one of these limits.
@@ -43,6 +45,8 @@ pub(crate) trait ObjectSource: Send + Sync {
 pub(crate) type SectionKey = (ObjectId, u64);
 /// Each decoded section, and its size.
 pub(crate) type SectionCache = Cache<SectionKey, (Arc<dyn Any + Send + Sync>, usize)>;
+/// The footer and the key buckets of one object, by their offsets.
+type ObjectIndex = HashMap<u64, (Arc<dyn Any + Send + Sync>, usize)>;
 /// Returns a section's value and its size in memory.
 type Decoder<T> = fn(&[u8]) -> Result<(T, usize), TierError>;
 
@@ -50,6 +54,8 @@ type Decoder<T> = fn(&[u8]) -> Result<(T, usize), TierError>;
 pub(crate) struct TierReader {
     source: Arc<dyn ObjectSource>,
     sections: SectionCache,
+    /// They never expire by themselves.
+    pinned_indexes: Arc<Mutex<HashMap<ObjectId, ObjectIndex>>>,
     /// Every status request counts each run's pending captures again.
     inbound_counts: Arc<Mutex<HashMap<(ObjectId, SlotRange), u64>>>,
 }
@@ -65,13 +71,48 @@ impl TierReader {
     }
 
     pub fn new(source: Arc<dyn ObjectSource>, sections: SectionCache) -> Self {
-        Self { source, sections, inbound_counts: Arc::default() }
+        Self { source, sections, pinned_indexes: Arc::default(), inbound_counts: Arc::default() }
     }
 
     /// Frees idle sections, and the counts of the objects that end at or before `purged_through`.
     pub async fn expire_entries(&self, purged_through: Timestamp) {
         self.inbound_counts.lock().retain(|(id, _), _| id.after >= purged_through);
         self.sections.run_pending_tasks().await;
+    }
+
+    /// Keeps the footers and key buckets of the newest of `objects` in memory, and those of no other object. A search
+    /// for a key that they lack then needs no read.
+    pub async fn pin_indexes(&self, objects: &[&ObjectInfo]) -> Result<(), TierError> {
+        let (mut kept_ids, mut byte_count, mut result) = (BTreeSet::new(), 0, Ok(()));
+        for &object in objects.iter().rev() {
+            if byte_count >= MAX_PINNED_BYTES {
+                break;
+            }
+            if result.is_ok() && !self.pinned_indexes.lock().contains_key(&object.id()) {
+                let index = self.load_index(object).await;
+                result =
+                    index.map(|index| _ = self.pinned_indexes.lock().insert(object.id(), index));
+            }
+            let indexes = self.pinned_indexes.lock();
+            let sections = indexes.get(&object.id()).into_iter().flat_map(HashMap::values);
+            byte_count += sections.map(|section| section.1).sum::<usize>();
+            kept_ids.insert(object.id());
+        }
+        self.pinned_indexes.lock().retain(|id, _| kept_ids.contains(id));
+        result
+    }
+
+    async fn load_index(&self, object: &ObjectInfo) -> Result<ObjectIndex, TierError> {
+        let footer = self.load_footer(object).await?;
+        let mut index = ObjectIndex::new();
+        for &section in &footer.key_buckets {
+            let bucket = self.load_section(object, section, decode_key_bucket).await?;
+            let byte_count = size_of_val(&bucket[..]);
+            index.insert(section.offset, (bucket, byte_count));
+        }
+        let byte_count = estimate_footer_size(&footer);
+        index.insert(object.footer.offset, (footer, byte_count));
+        Ok(index)
     }
 
     /// Concurrent loads share one read. It outlives a canceled request, so that a retry gains from
@@ -83,7 +124,8 @@ impl TierReader {
         decode: Decoder<T>,
     ) -> Result<Arc<T>, TierError> {
         let key = (object.id(), section.offset);
-        let (value, _) = match self.sections.get(&key).await {
+        let pinned = self.pinned_indexes.lock().get(&key.0).and_then(|it| it.get(&key.1).cloned());
+        let (value, _) = match pinned.or(self.sections.get(&key).await) {
             Some(cached) => cached,
             None => {
                 let (reader, object) = (self.clone(), object.clone());
@@ -104,9 +146,8 @@ impl TierReader {
     async fn load_footer(&self, object: &ObjectInfo) -> Result<Arc<Footer>, TierError> {
         self.load_section(object, object.footer, |bytes| {
             let footer = Footer::decode(bytes)?;
-            let count_sizes = footer.inbound_counts.iter().map(|counts| size_of_val(&counts[..]));
-            let size = count_sizes.sum::<usize>() + size_of_val(&footer.blocks[..]);
-            Ok((footer, size + size_of::<Footer>() + bytes.len()))
+            let size = estimate_footer_size(&footer) + bytes.len();
+            Ok((footer, size))
         })
         .await
     }
@@ -353,6 +394,11 @@ impl TierReader {
         }
         Ok(Vec::new())
     }
+}
+
+fn estimate_footer_size(footer: &Footer) -> usize {
+    let count_sizes = footer.inbound_counts.iter().map(|counts| size_of_val(&counts[..]));
+    count_sizes.sum::<usize>() + size_of_val(&footer.blocks[..]) + size_of::<Footer>()
 }
 
 fn get_items(block: &[Item], range: TimeRange) -> &[Item] {

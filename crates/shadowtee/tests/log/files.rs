@@ -174,11 +174,22 @@ async fn a_majority_proves_that_a_file_is_missing() {
         wait_for_block_count(&cluster, &[node], 3).await;
     }
     cluster.stop("log-3", Signal::KILL);
-    wait_until_ok(async || match client.read_chunk("2.changes", 0, 1).await {
+    let check_absence = async || match client.read_chunk("2.changes", 0, 1).await {
         Err(FileError::Missing(_)) => Ok(()),
         result => Err(format!("{result:?}")),
-    })
-    .await;
+    };
+    wait_until_ok(check_absence).await;
+
+    // A restart on the same disk loses no file.
+    cluster.stop("log-2", Signal::KILL);
+    cluster.spawn("log-2");
+    wait_until_ok(check_absence).await;
+
+    cluster.stop("log-2", Signal::KILL);
+    fs::remove_dir_all(cluster.config.get_node_directory("log", "log-2").join("files")).unwrap();
+    cluster.spawn("log-2");
+    wait_for_block_count(&cluster, &["log-2"], 3).await;
+    assert!(check_absence().await.is_err());
 }
 
 #[tokio::test(flavor = "multi_thread")]
