@@ -15,7 +15,8 @@ use super::output::{print_json, print_table};
 /// or if the log has lost saved captures.
 ///
 /// For the cluster, copied = saved + dropped + in flight. For each run, saved = compared + dropped +
-/// pending. It reads the log, so it works while the controller is down.
+/// pending. It reads the log, so it works while the controller is down. While a shard is down, it shows the
+/// other shards' terms, except with --json.
 #[derive(clap::Args)]
 #[command(
     after_help = "Examples:\n  shadowtee ledger --by-tee\n  shadowtee ledger --json | jq .cluster.dropped"
@@ -44,12 +45,24 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let sockets = config.agents.keys().map(|name| config.get_agent_socket(name));
     let local_tees: Vec<_> =
         sockets.flat_map(|socket| CounterFile::list(&socket)).map(|file| file.record).collect();
-    let statuses = log.get_shard_statuses().await?;
+    let (mut statuses, mut failures) = (Vec::new(), Vec::new());
+    let results = log.read_shard_statuses().await;
+    // A program that reads the JSON would take partial totals for whole ones.
+    let may_be_partial = !arguments.json && results.iter().any(Result::is_ok);
+    for (index, result) in results.into_iter().enumerate() {
+        match result {
+            Ok(status) => statuses.push(status),
+            Err(error) if may_be_partial => failures.push(format!(
+                "The totals lack shard {index}, whose requests count as in flight and in no run: {:#}",
+                anyhow::Error::from(error)
+            )),
+            Err(error) => return Err(error.into()),
+        }
+    }
     check_duplicate_shards(&transport, &config, &statuses).await?;
     let ledger = sum_ledgers(&statuses);
     if arguments.json { print_json(&ledger) } else { print_ledger(&ledger, arguments.by_tee) }?;
-    let mut failures: Vec<_> =
-        local_tees.iter().filter_map(|tee| describe_uncounted_requests(tee, &ledger)).collect();
+    failures.extend(local_tees.iter().filter_map(|tee| describe_uncounted_requests(tee, &ledger)));
     let lost_tees = ledger.producers.values().filter(|producer| producer.is_past_lease);
     failures.extend(lost_tees.filter(|_| !arguments.accept_lost_tees).map(|producer| {
         format!(
