@@ -2,6 +2,7 @@
 
 mod health;
 mod nodes;
+mod retry;
 
 use std::fs::File;
 use std::path::Path;
@@ -20,6 +21,7 @@ use tokio::time::{Instant, sleep};
 use self::health::{print_problem_changes, wait_for_replay};
 pub use self::nodes::Nodes;
 use self::nodes::build_own_command;
+use self::retry::PendingStart;
 use super::apply::{build_replacement, load_settings};
 use super::options::{Admin, ConfigOption};
 use super::run::{StartArguments, start_run};
@@ -65,8 +67,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let shutdown = listen_for_shutdown()?;
     let mut nodes = Nodes::spawn(&admin.config, &config_path, admin.config.list_nodes())?;
     let supervise = async {
-        let (mut run, mut problems) = (None, Vec::new());
-        match start_cluster(&admin, &mut nodes, &config_path, settings, arguments.no_run).await {
+        let (mut run, mut problems, mut pending_start) = (None, Vec::new(), None);
+        let start = (settings, arguments.no_run);
+        match start_cluster(&admin, &mut nodes, &config_path, start, &mut pending_start).await {
             Ok(live_run) => run = live_run,
             Err(error) if nodes.has_clients() => {
                 problems.push(format!("{error:#}"));
@@ -91,6 +94,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         let print_readiness = async {
             let Some(run) = run else {
+                if let Some(pending_start) = pending_start {
+                    print_diagnostic!(
+                        "The start failed, but the nodes keep running, because a gateway or a \
+                         recorder has clients. The run starts once the problem is fixed. Ctrl-C \
+                         stops every node.\nProblem: {}",
+                        problems.join("\nProblem: ")
+                    );
+                    return pending_start.start_run_when_possible(&admin).await;
+                }
                 if !problems.is_empty() {
                     return print_diagnostic!(
                         "The start failed, but the nodes keep running, because a gateway or a \
@@ -144,16 +156,18 @@ fn starts_run(admin: &Admin, no_run: bool) -> bool {
     !no_run && admin.config.replay.candidate.is_some()
 }
 
-/// Activates `settings`, and returns the live run, which it starts if necessary.
+/// Activates `settings`, and returns the live run, which it starts if necessary. It sets `pending_start`
+/// before that.
 async fn start_cluster(
     admin: &Admin,
     nodes: &mut Nodes,
     config_path: &Path,
-    settings: Settings,
-    no_run: bool,
+    (settings, no_run): (Settings, bool),
+    pending_start: &mut Option<PendingStart>,
 ) -> anyhow::Result<Option<RunId>> {
     let run = nodes.watch_during(prepare_cluster(admin, settings)).await?;
     if run.is_none() && starts_run(admin, no_run) {
+        *pending_start = Some(nodes.watch_during(PendingStart::read(admin)).await?);
         start_snapshots(admin, nodes, config_path).await?;
         return Ok(Some(
             nodes.watch_during(start_run(admin, &StartArguments::default())).await?.id,
