@@ -102,6 +102,13 @@ impl RowChange {
         Self { table, operation, old_values: Vec::new(), new_values: Vec::new() }
     }
 
+    /// Returns about how many bytes of memory it holds, without its table.
+    pub fn estimate_size(&self) -> usize {
+        let values = self.old_values.iter().chain(&self.new_values);
+        let sizes = values.map(|value| size_of_val(value) + value.as_ref().map_or(0, String::len));
+        size_of::<Self>() + sizes.sum::<usize>()
+    }
+
     /// Whether it updates the primary key, or any column of a table without one.
     pub fn changes_identity(&self) -> bool {
         let has_key = self.table.columns.iter().any(|column| column.is_key);

@@ -28,6 +28,7 @@ use tokio::sync::Notify;
 use crate::cleared_booleans::ClearedBooleans;
 use crate::credentials::{ReplayTime, TokenSigner};
 use crate::engine::PartitionDifferences;
+use crate::execution_memory::ExecutionMemory;
 use crate::intake::RecordedRequest;
 use crate::measurements::Measurements;
 use crate::recordings::UncorrelatedRecordings;
@@ -48,6 +49,7 @@ pub(crate) struct RunContext {
     /// The slots of its partition, if it has one.
     pub slots: Cell<Option<shadowtee_capture::SlotRange>>,
     pub differences: RefCell<PartitionDifferences>,
+    pub execution_memory: ExecutionMemory,
     pub masker: Masker,
     pub comparator: Comparator,
     pub measurements: Arc<Measurements>,
@@ -147,6 +149,7 @@ impl RunContext {
             name: name.into(),
             slots: Cell::default(),
             differences: RefCell::default(),
+            execution_memory: ExecutionMemory::default(),
             decoder: RefCell::new(host.log.create_decoder()?),
             declared_hosts: DeclaredHosts::new(&masker, &run.spec.egress),
             boolean_masker: RefCell::new(masker.clone()),

@@ -131,7 +131,12 @@ impl ExecutorPool {
     /// waits for another partition, which may be waiting for these windows.
     pub fn close_abandoned_windows(&self, has_requests: bool, is_blocked: bool) {
         let call_window = self.context.run.spec.replay.call_window;
+        let (memory, buffer_bytes) =
+            (&self.context.execution_memory, self.context.host.get_partition_buffer_bytes());
         for serving in &self.serving_pairs {
+            // The requests that hold the memory may be waiting for these windows too.
+            let is_blocked =
+                is_blocked || serving.turns.is_waiting_for_memory(memory, buffer_bytes);
             let is_stuck = is_blocked && serving.turns.get_idle_time() > MAX_BLOCKED_TIME;
             serving.close_abandoned_windows(call_window, has_requests && !is_stuck);
         }

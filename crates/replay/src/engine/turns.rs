@@ -14,6 +14,7 @@ use tokio::task::yield_now;
 use tokio::time::sleep;
 
 use super::pending::{PendingRequests, RequestKey};
+use crate::execution_memory::ExecutionMemory;
 
 /// The longest wait for one request. It covers the start of a spare pair.
 const MAX_WAIT: Duration = Duration::from_secs(5);
@@ -36,6 +37,9 @@ pub(super) struct Turns {
 
 /// The exclusive use of the pair.
 pub(super) struct Turn<'a>(&'a Turns);
+
+/// An entry of [`Turns::waiters`]. Dropping it lets the next one proceed.
+struct Waiter<'a>(&'a Turns, (RequestKey, u64));
 
 impl Turns {
     pub fn new() -> Self {
@@ -63,20 +67,34 @@ impl Turns {
         self.idle_since.get().map(|time| time.elapsed()).unwrap_or_default()
     }
 
-    /// Waits for the turn of the request `key`, which follows the earlier ones of `expected`.
+    /// Waits for a turn before that of every waiting request.
+    pub async fn wait_for_first_turn(&self) -> Turn<'_> {
+        self.wait_for_turn(RequestKey::default(), None, None).await
+    }
+
+    /// Waits for the turn of the request `key`, which follows the earlier ones of `expected`. It also waits for room in
+    /// `memory`, which has the partition's buffer size.
     pub async fn wait_for_turn(
         &self,
         key: RequestKey,
         expected: Option<&PendingRequests>,
+        memory: Option<(&ExecutionMemory, usize)>,
     ) -> Turn<'_> {
         let entry = (key, self.arrival_count.replace(self.arrival_count.get() + 1));
         let (signal, mut has_yielded) = (Rc::new(Notify::new()), false);
         self.waiters.borrow_mut().insert(entry, signal.clone());
+        let waiter = Waiter(self, entry);
         loop {
             let is_first = self.waiters.borrow().keys().next() == Some(&entry);
             if !is_first || self.idle_since.get().is_none() {
                 signal.notified().await;
                 continue;
+            }
+            if let Some((memory, _)) = memory.filter(|it| it.0.is_exhausted_for(key, it.1)) {
+                tokio::select! {
+                    () = memory.wait_for_release() => continue,
+                    () = signal.notified() => continue,
+                }
             }
             let next = expected.and_then(|it| it.find_next_request(self.last_key.get()));
             let Some((_, end)) = next.filter(|next| next.0 < key) else { break };
@@ -91,13 +109,23 @@ impl Turns {
                 },
             }
         }
-        self.waiters.borrow_mut().remove(&entry);
         if let Some(start) = self.blocked_since.take() {
             self.repaid_at.update(|time| time.max(start) + start.elapsed() * WAIT_DIVISOR);
         }
         self.last_key.update(|last_key| last_key.max(key));
         self.idle_since.set(None);
+        drop(waiter);
         Turn(self)
+    }
+
+    fn wake_first_waiter(&self) {
+        self.waiters.borrow().values().next().inspect(|signal| signal.notify_one());
+    }
+
+    /// Whether the pair is idle although its first waiting request is there, because `memory` has no room for that.
+    pub fn is_waiting_for_memory(&self, memory: &ExecutionMemory, buffer_bytes: usize) -> bool {
+        let first_key = self.waiters.borrow().keys().next().map(|entry| entry.0);
+        first_key.is_some_and(|key| memory.is_exhausted_for(key, buffer_bytes))
     }
 
     /// Returns how much longer the idle pair may wait.
@@ -114,7 +142,16 @@ impl Turns {
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
         self.0.idle_since.set(Some(Instant::now()));
-        self.0.waiters.borrow().values().next().inspect(|signal| signal.notify_one());
+        self.0.wake_first_waiter();
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        self.0.waiters.borrow_mut().remove(&self.1);
+        if self.0.idle_since.get().is_some() {
+            self.0.wake_first_waiter();
+        }
     }
 }
 
@@ -133,12 +170,37 @@ mod tests {
     async fn an_idle_pair_waits_for_an_earlier_request_until_that_has_had_its_turn_or_ended() {
         let (turns, pending) = (Turns::new(), PendingRequests::default());
         let [_first, second, _third] = [1, 2, 3].map(|it| pending.add_key(build_key(it)));
-        let mut last = Box::pin(turns.wait_for_turn(build_key(3), Some(&pending)));
+        let mut last = Box::pin(turns.wait_for_turn(build_key(3), Some(&pending), None));
         assert!((&mut last).now_or_never().is_none());
-        drop(turns.wait_for_turn(build_key(1), Some(&pending)).now_or_never().unwrap());
+        drop(turns.wait_for_turn(build_key(1), Some(&pending), None).now_or_never().unwrap());
         assert!((&mut last).now_or_never().is_none());
         drop(second);
         assert!(last.now_or_never().is_some());
+    }
+
+    #[tokio::test]
+    async fn a_cancelled_wait_blocks_no_later_request() {
+        let turns = Turns::new();
+        let turn = turns.wait_for_first_turn().await;
+        let [mut earlier, mut later] =
+            [1, 2].map(|it| Box::pin(turns.wait_for_turn(build_key(it), None, None)));
+        assert!((&mut earlier).now_or_never().or((&mut later).now_or_never()).is_none());
+        drop((turn, earlier));
+        assert!(later.now_or_never().is_some());
+    }
+
+    #[tokio::test]
+    async fn a_request_that_waits_for_memory_lets_an_earlier_one_pass() {
+        let (turns, memory) = (Turns::new(), ExecutionMemory::default());
+        let account = memory.open_account(build_key(2));
+        memory.add_result(build_key(2).1, 1 << 30);
+        let wait = |time| Box::pin(turns.wait_for_turn(build_key(time), None, Some((&memory, 0))));
+        let mut later = wait(3);
+        assert!((&mut later).now_or_never().is_none());
+        assert!(wait(1).now_or_never().is_some());
+        assert!((&mut later).now_or_never().is_none() && turns.is_waiting_for_memory(&memory, 0));
+        drop(account);
+        assert!(later.now_or_never().is_some());
     }
 
     #[tokio::test]
@@ -146,8 +208,8 @@ mod tests {
         let (turns, pending) = (Turns::new(), PendingRequests::default());
         let _guards = [1, 2].map(|it| pending.add_key(build_key(it)));
         turns.repaid_at.set(Instant::now() + Duration::from_hours(1));
-        drop(turns.wait_for_turn(build_key(2), Some(&pending)).await);
-        assert!(turns.wait_for_turn(build_key(1), Some(&pending)).now_or_never().is_some());
+        drop(turns.wait_for_turn(build_key(2), Some(&pending), None).await);
+        assert!(turns.wait_for_turn(build_key(1), Some(&pending), None).now_or_never().is_some());
         assert_eq!(turns.get_last_key(), build_key(2));
     }
 }

@@ -139,6 +139,9 @@ impl Partition {
         let (pending_guard, attachment) = (Cell::new(pending_guard), OnceCell::new());
         let take_attachment = || engine.take_attachment(&session, subject.get_end());
         let (header, needs_notices) = (&request.record.header, self.needs_notices(&engine));
+        // A request that is released before its rounds has no result above production's size.
+        let memory = &self.context.execution_memory;
+        let memory_account = Cell::new(Some(memory.open_account((header.timestamp, header.id))));
         let release_once = || {
             if let (Some(release), None) = (release, attachment.get()) {
                 let attachment = attachment.get_or_init(take_attachment).as_ref();
@@ -146,7 +149,7 @@ impl Partition {
                     let bytes = attachment.cloned().map(|it| it.encode(&self.context));
                     self.notices.borrow_mut().add_request(header, bytes);
                 }
-                pending_guard.take();
+                drop((pending_guard.take(), memory_account.take()));
                 release();
             }
         };

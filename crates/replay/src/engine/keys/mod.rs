@@ -5,11 +5,12 @@
 
 mod late_writes;
 mod loader;
+mod replaced_versions;
 #[cfg(test)]
 mod tests;
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -20,19 +21,15 @@ use shadowtee_verdict::Side;
 use tokio::sync::watch;
 
 pub(super) use self::loader::KeyLoader;
+use self::replaced_versions::ReplacedVersions;
 use crate::instance::store::redis::{KeyChange, KeyState, LateWrite};
 
 /// A key keeps this many versions for repeated requests, and those that a request after the horizon can see.
 const MIN_VERSION_COUNT: usize = 32;
-/// A request that trails further versions of a key at its first execution sees its session's, or the snapshot's.
-const MAX_KEY_BYTES: usize = 16 << 20;
 /// What a version or an element needs beside its content.
 const ELEMENT_BYTES: usize = 128;
 /// A session's least recent keys beyond these are read like those of other sessions.
 const MAX_SESSION_KEY_COUNT: usize = 4096;
-/// Of the versions that 32 later ones have replaced, sessions keep the most recent up to this size, for each side.
-/// Any other session reads that key like one of other sessions.
-const MAX_REPLACED_BYTES: usize = 128 << 20;
 /// More written keys, deleted ones included, need a new generation.
 const MAX_KEY_COUNT: usize = 1 << 20;
 
@@ -53,6 +50,17 @@ pub(super) struct Version {
     /// Of two versions with equal numbers, the later one was derived from the earlier one.
     lineage: u64,
     has_successor: Cell<bool>,
+    byte_count: usize,
+    /// The sequence number of the write since which it is not its key's last version.
+    replaced_at: Cell<u64>,
+}
+
+/// A session's last version of a key.
+#[derive(Clone)]
+struct OwnVersion {
+    version: Weak<Version>,
+    /// Whether the other side has left another state.
+    is_unequal: bool,
 }
 
 /// How one side used Redis in one execution.
@@ -69,7 +77,7 @@ pub(super) struct KeyActivity {
 
 /// The last version of each key that a session has written.
 #[derive(Clone, Default)]
-pub(crate) struct SessionKeys(Rc<[HashMap<StoreKey, Weak<Version>>; 2]>);
+pub(crate) struct SessionKeys(Rc<[HashMap<StoreKey, OwnVersion>; 2]>);
 
 struct KeyVersions {
     /// The key's state before its first version.
@@ -84,9 +92,8 @@ struct SideLog {
     /// These two have the key of every retained version.
     keys_by_sequence: BTreeMap<u64, StoreKey>,
     keys_by_order: BTreeMap<VersionOrder, StoreKey>,
-    /// The removed versions that were a session's last one, oldest first, with their sizes.
-    replaced_versions: VecDeque<(Rc<Version>, usize)>,
-    replaced_bytes: usize,
+    /// Those in `keys` that are not their key's last, and the removed ones that were a session's last.
+    replaced_versions: ReplacedVersions,
     /// No request that has yet to be executed began before it.
     horizon: Timestamp,
 }
@@ -147,16 +154,27 @@ impl KeyActivity {
     pub fn has_access(&self) -> bool {
         !self.accessed_keys.is_empty()
     }
+
+    /// Returns about how many bytes of memory the states of its changes hold.
+    pub fn estimate_size(&self) -> usize {
+        let changes = self.changes.iter().map(|(_, change)| change);
+        changes.map(|it| estimate_new_size(it) + estimate_state_size(&it.old_state)).sum()
+    }
+}
+
+fn estimate_state_size(state: &KeyState) -> usize {
+    let contents = state.iter().flat_map(|entry| entry.value.list_contents());
+    let sizes = contents.map(|(field, content)| field.map_or(0, <[u8]>::len) + content.len());
+    sizes.fold(ELEMENT_BYTES, |total, size| total + size + ELEMENT_BYTES)
+}
+
+/// Returns the size of the states that `change` has left.
+fn estimate_new_size(change: &KeyChange) -> usize {
+    let states = change.late_writes.iter().map(|it| &it.earlier_state).chain([&change.new_state]);
+    states.map(estimate_state_size).sum()
 }
 
 impl Version {
-    fn estimate_size(&self) -> usize {
-        let states = self.late_writes.iter().map(|it| &it.earlier_state).chain([&self.state]);
-        let contents = states.flatten().flat_map(|entry| entry.value.list_contents());
-        let sizes = contents.map(|(field, content)| field.map_or(0, <[u8]>::len) + content.len());
-        sizes.fold(ELEMENT_BYTES, |total, size| total + size + ELEMENT_BYTES)
-    }
-
     /// Whether a session whose last version is `own` may see this one instead. A collection that was
     /// written without knowledge of `own` would lack the session's elements.
     fn supersedes(&self, own: &Self) -> bool {
@@ -171,34 +189,38 @@ impl SideLog {
         self.keys_by_order.insert(version.order, key.clone());
         let create = || KeyVersions { base: old_state.clone(), versions: Vec::new() };
         let versions = &mut self.keys.entry(key.clone()).or_insert_with(create).versions;
-        // The estimate takes time in proportion to the value's size.
-        let max_count = match versions.len() < MIN_VERSION_COUNT {
-            true => MIN_VERSION_COUNT,
-            false => MAX_KEY_BYTES / version.estimate_size(),
-        };
-        versions.insert(versions.partition_point(|other| other.order < version.order), version);
-        self.remove_old_versions(key, max_count);
+        let sequence = version.order.1;
+        let index = versions.partition_point(|other| other.order < version.order);
+        versions.insert(index, version);
+        if let Some(last_index) = versions.len().checked_sub(2) {
+            self.replaced_versions.add_version(key, &versions[index.min(last_index)], sequence);
+        }
+        self.remove_old_versions(key);
+        while let Some((key, version)) = self.replaced_versions.take_excess() {
+            let versions = &mut self.keys.get_mut(&key).expect("no key is removed").versions;
+            if let Ok(index) = versions.binary_search_by_key(&version.order, |it| it.order) {
+                versions.remove(index);
+                self.remove_from_indexes(&version);
+            }
+        }
     }
 
-    /// Removes the versions that a later one hides from the horizon on, and the oldest beyond `max_count`.
-    fn remove_old_versions(&mut self, key: &StoreKey, max_count: usize) {
+    fn remove_from_indexes(&mut self, version: &Version) {
+        self.keys_by_sequence.remove(&version.order.1);
+        self.keys_by_order.remove(&version.order);
+    }
+
+    /// Removes the versions that a later one hides from the horizon on.
+    fn remove_old_versions(&mut self, key: &StoreKey) {
         let Some(KeyVersions { versions, .. }) = self.keys.get_mut(key) else { return };
         let hidden_count =
             versions.partition_point(|it| it.order.0 < self.horizon).saturating_sub(1);
-        let kept_count = (versions.len() - hidden_count).min(max_count).max(MIN_VERSION_COUNT);
-        for version in versions.drain(..versions.len().saturating_sub(kept_count)) {
-            self.keys_by_sequence.remove(&version.order.1);
-            self.keys_by_order.remove(&version.order);
-            if Rc::weak_count(&version) > 0 {
-                let byte_count = version.estimate_size();
-                self.replaced_bytes += byte_count;
-                self.replaced_versions.push_back((version, byte_count));
+        let removed_count = hidden_count.min(versions.len().saturating_sub(MIN_VERSION_COUNT));
+        for version in Vec::from_iter(versions.drain(..removed_count)) {
+            self.remove_from_indexes(&version);
+            if Rc::weak_count(&version) == 0 {
+                self.replaced_versions.remove_version(&version);
             }
-        }
-        while self.replaced_bytes > MAX_REPLACED_BYTES
-            && let Some((_, byte_count)) = self.replaced_versions.pop_front()
-        {
-            self.replaced_bytes -= byte_count;
         }
     }
 
@@ -207,7 +229,7 @@ impl SideLog {
         self.horizon = time.max(old_horizon);
         let passed = self.keys_by_order.range((old_horizon, 0)..(self.horizon, 0));
         for key in HashSet::from_iter(passed.map(|(_, key)| key.clone())) {
-            self.remove_old_versions(&key, usize::MAX);
+            self.remove_old_versions(&key);
         }
     }
 }
@@ -274,6 +296,23 @@ impl KeyView {
                 self.pinned_versions.borrow_mut()[side as usize].insert(key.clone(), version);
             }
         }
+    }
+
+    /// Returns the size of the versions that it keeps, whether or not the log still has them.
+    pub fn count_pinned_bytes(&self) -> usize {
+        let [shared, own] =
+            [&self.pinned_versions, &self.pinned_own_versions].map(|it| it.borrow());
+        shared.iter().chain(own.iter()).flat_map(HashMap::values).map(|it| it.byte_count).sum()
+    }
+
+    /// Whether `side` has only read a key whose version in its session the log has released, and in which the sides
+    /// differed. The execution with `activity` then lacks that difference.
+    pub fn has_read_lost_version(&self, side: Side, activity: &KeyActivity) -> bool {
+        let is_lost = |own: &OwnVersion| own.is_unequal && own.version.strong_count() == 0;
+        activity.accessed_keys.iter().any(|key| {
+            self.session.0[side as usize].get(key).is_some_and(is_lost)
+                && !activity.changes.iter().any(|it| (it.0, &it.1.key) == (key.0, &key.1))
+        })
     }
 
     /// Returns the visible version of `key`, or `None` if `side` has it as its services started with it.
@@ -365,10 +404,13 @@ impl KeyView {
     /// Production answered its request at `time`.
     pub fn add_changes(&self, activities: &[KeyActivity; 2], time: Timestamp) -> SessionKeys {
         let mut session = self.session.clone();
+        let new_states = activities.each_ref().map(|activity| {
+            let changes = activity.changes.iter();
+            HashMap::from_iter(changes.map(|(index, it)| ((*index, it.key.clone()), &it.new_state)))
+        });
         for (&side, activity) in Side::ALL.iter().zip(activities) {
-            for (store_index, KeyChange { key, old_state, new_state, late_writes }) in
-                &activity.changes
-            {
+            for (store_index, change) in &activity.changes {
+                let KeyChange { key, old_state, new_state, late_writes } = change;
                 let key = (*store_index, key.clone());
                 let predecessor = self.find_version(side, &key);
                 let sequence = self.log.next_sequence.replace(self.log.next_sequence.get() + 1);
@@ -381,9 +423,15 @@ impl KeyView {
                         .filter(|predecessor| !predecessor.has_successor.replace(true))
                         .map_or(sequence, |predecessor| predecessor.lineage),
                     has_successor: Cell::new(false),
+                    byte_count: estimate_new_size(change),
+                    replaced_at: Cell::default(),
                 });
+                let is_unequal = new_states.iter().any(|it| it.get(&key) != Some(&new_state));
                 let versions = &mut Rc::make_mut(&mut session.0)[side as usize];
-                versions.insert(key.clone(), Rc::downgrade(&version));
+                versions.insert(
+                    key.clone(),
+                    OwnVersion { version: Rc::downgrade(&version), is_unequal },
+                );
                 self.log.sides.borrow_mut()[side as usize].add_version(&key, old_state, version);
             }
             session.remove_oldest_keys(side);
@@ -394,13 +442,13 @@ impl KeyView {
 
 impl SessionKeys {
     fn find_version(&self, side: Side, key: &StoreKey) -> Option<Rc<Version>> {
-        self.0[side as usize].get(key)?.upgrade()
+        self.0[side as usize].get(key)?.version.upgrade()
     }
 
     fn remove_oldest_keys(&mut self, side: Side) {
         let keys = &self.0[side as usize];
         let Some(last_index) = keys.len().checked_sub(MAX_SESSION_KEY_COUNT + 1) else { return };
-        let get_order = |version: &Weak<Version>| version.upgrade().map(|version| version.order);
+        let get_order = |own: &OwnVersion| own.version.upgrade().map(|version| version.order);
         let mut orders = Vec::from_iter(keys.values().map(get_order));
         let last_order = *orders.select_nth_unstable(last_index).1;
         Rc::make_mut(&mut self.0)[side as usize]

@@ -6,6 +6,7 @@ use proptest::test_runner::RngSeed;
 use shadowtee_redis::Entry;
 
 use super::loader::LoadedKeys;
+use super::replaced_versions::MAX_CLASS_BYTES;
 use super::*;
 
 fn create_key(index: u8) -> StoreKey {
@@ -81,21 +82,59 @@ fn a_hot_key_keeps_the_versions_after_the_horizon_and_those_that_a_request_has_s
     assert_eq!(read_key(&executed), create_text("100"));
     assert_eq!(read_key(&view_at(501)), create_text("500"));
     assert_eq!(log.sides.borrow()[0].keys_by_order.len(), 501);
+}
 
-    write_key(&view_at(1001), 1001, create_text(&"x".repeat(MAX_KEY_BYTES)));
-    assert_eq!(log.sides.borrow()[0].keys_by_order.len(), MIN_VERSION_COUNT);
+/// Returns a state whose versions each count as 1 MiB.
+fn create_large_state() -> KeyState {
+    create_text(&"x".repeat((1 << 20) - 2 * ELEMENT_BYTES))
 }
 
 #[test]
 fn sessions_keep_replaced_versions_up_to_a_size() {
-    const VALUE_BYTES: usize = 1 << 20;
-    let (log, empty) = (Rc::new(KeyLog::default()), SessionKeys::default());
-    let state = create_text(&"x".repeat(VALUE_BYTES - 2 * ELEMENT_BYTES));
+    let (log, empty, state) =
+        (Rc::new(KeyLog::default()), SessionKeys::default(), create_large_state());
     let write = |time| write_key(&log.create_view(&empty, Timestamp(time)), time, state.clone());
     let sessions = Vec::from_iter((1..=400).map(write));
+    log.advance_horizon(Timestamp(401));
     let kept = sessions.iter().filter_map(|it| it.find_version(Side::Candidate, &create_key(0)));
-    assert_eq!(kept.count(), MIN_VERSION_COUNT + MAX_REPLACED_BYTES / VALUE_BYTES);
+    assert_eq!(kept.count(), 1 + (MAX_CLASS_BYTES >> 20));
+    assert_eq!(log.sides.borrow()[0].keys_by_order.len(), MIN_VERSION_COUNT);
     assert_eq!(read_key(&log.create_view(&sessions[0], Timestamp(401))), state);
+}
+
+#[test]
+fn the_replaced_versions_of_all_keys_have_one_limit_and_large_ones_displace_no_small_one() {
+    let (log, empty, state) =
+        (Rc::new(KeyLog::default()), SessionKeys::default(), create_large_state());
+    let view_at = |time| log.create_view(&empty, Timestamp(time));
+    for time in [1, 2] {
+        write_key(&view_at(time), time, create_text(&time.to_string()));
+    }
+    for time in 0..400 {
+        let activities = create_change(1 + (time % 100) as u8, None, state.clone());
+        view_at(time).add_changes(&activities, Timestamp(time));
+    }
+    assert_eq!(log.sides.borrow()[0].keys_by_order.len(), 2 + 100 + (MAX_CLASS_BYTES >> 20));
+    assert_eq!(read_key(&view_at(2)), create_text("1"));
+}
+
+#[test]
+fn only_a_read_of_a_released_version_in_which_the_sides_differed_is_reported() {
+    let (log, empty, state) =
+        (Rc::new(KeyLog::default()), SessionKeys::default(), create_large_state());
+    let view_at = |session, time| log.create_view(session, Timestamp(time));
+    let write = create_change(0, None, state.clone());
+    let on_both_sides = [0, 1].map(|_| write[0].select_changes(|_| true));
+    let [unequal, equal] =
+        [&write, &on_both_sides].map(|it| view_at(&empty, 1).add_changes(it, Timestamp(1)));
+    let read = KeyActivity { accessed_keys: vec![create_key(0)], ..KeyActivity::default() };
+    assert!(!view_at(&unequal, 400).has_read_lost_version(Side::Candidate, &read));
+    for time in 2..400 {
+        write_key(&view_at(&empty, time), time, state.clone());
+    }
+    assert!(view_at(&unequal, 400).has_read_lost_version(Side::Candidate, &read));
+    assert!(!view_at(&unequal, 400).has_read_lost_version(Side::Candidate, &write[0]));
+    assert!(!view_at(&equal, 400).has_read_lost_version(Side::Candidate, &read));
 }
 
 proptest! {

@@ -47,8 +47,7 @@ pub(in crate::engine) struct RaceSample {
 
 fn count_commit_bytes(input: &SampleInput) -> usize {
     let rows = input.commits.values().flat_map(|it| &it.changes).map(|change| &change.row);
-    let values = rows.flat_map(|row| row.old_values.iter().chain(&row.new_values));
-    values.map(|value| size_of_val(value) + value.as_ref().map_or(0, String::len)).sum()
+    rows.map(RowChange::estimate_size).sum()
 }
 
 /// Returns the hashes of the words of `request`, if that is a write.
@@ -106,7 +105,8 @@ impl RaceSample {
             // Each side has its own copy of the request.
             byte_count: body_bytes.sum::<usize>()
                 + 4 * request.body.len()
-                + count_commit_bytes(&input),
+                + count_commit_bytes(&input)
+                + input.keys.count_pinned_bytes(),
         };
         let has_rows = round.candidate.effects.iter().any(|it| !it.as_rows().is_empty());
         Self { production: round.production, input, source, has_rows, features }
