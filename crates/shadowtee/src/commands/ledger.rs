@@ -16,7 +16,7 @@ use super::output::{print_json, print_table};
 ///
 /// For the cluster, copied = saved + dropped + in flight. For each run, saved = compared + dropped +
 /// pending. It reads the log, so it works while the controller is down. While a shard is down, it shows the
-/// other shards' terms, except with --json.
+/// other shards' terms, except with --json, and exits with 2.
 #[derive(clap::Args)]
 #[command(
     after_help = "Examples:\n  shadowtee ledger --by-tee\n  shadowtee ledger --json | jq .cluster.dropped"
@@ -45,15 +45,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let sockets = config.agents.keys().map(|name| config.get_agent_socket(name));
     let local_tees: Vec<_> =
         sockets.flat_map(|socket| CounterFile::list(&socket)).map(|file| file.record).collect();
-    let (mut statuses, mut failures) = (Vec::new(), Vec::new());
+    let (mut statuses, mut shard_errors) = (Vec::new(), Vec::new());
     let results = log.read_shard_statuses().await;
     // A program that reads the JSON would take partial totals for whole ones.
     let may_be_partial = !arguments.json && results.iter().any(Result::is_ok);
     for (index, result) in results.into_iter().enumerate() {
         match result {
             Ok(status) => statuses.push(status),
-            Err(error) if may_be_partial => failures.push(format!(
-                "The totals lack shard {index}, whose requests count as in flight and in no run: {:#}",
+            Err(error) if may_be_partial => shard_errors.push(format!(
+                "the totals lack shard {index}, whose requests count as in flight and in no run: {:#}",
                 anyhow::Error::from(error)
             )),
             Err(error) => return Err(error.into()),
@@ -62,7 +62,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     check_duplicate_shards(&transport, &config, &statuses).await?;
     let ledger = sum_ledgers(&statuses);
     if arguments.json { print_json(&ledger) } else { print_ledger(&ledger, arguments.by_tee) }?;
-    failures.extend(local_tees.iter().filter_map(|tee| describe_uncounted_requests(tee, &ledger)));
+    anyhow::ensure!(shard_errors.is_empty(), "{}", shard_errors.join("\n"));
+    let mut failures: Vec<_> =
+        local_tees.iter().filter_map(|tee| describe_uncounted_requests(tee, &ledger)).collect();
     let lost_tees = ledger.producers.values().filter(|producer| producer.is_past_lease);
     failures.extend(lost_tees.filter(|_| !arguments.accept_lost_tees).map(|producer| {
         format!(
