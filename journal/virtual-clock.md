@@ -16,7 +16,7 @@ The first four rows were measured with C prototypes.
 | A preloaded library, or libfaketime | 32 and 92 ns per read. Static Go, static C, `rustix` and any child with an empty environment stay on the real clock. |
 | Rewrite `AT_SYSINFO_EHDR` in a loader | Not built: the next `exec`, such as that of `sh -c`, loses the clock. |
 | Patch the vDSO's symbols at each `exec` | 35 ns per read, in every runtime. But a 200 ms wait on an absolute deadline returned at once. |
-| **The same, with a seccomp filter that stops raw reads and absolute deadlines** | Chosen. [Performance](../docs/performance.md#virtual-clock-and-idle-detection) has its cost. |
+| **The same, with a seccomp filter that stops raw reads and absolute deadlines** | Chosen. [Performance](earlier-figures.md#virtual-clock-and-idle-detection) has its cost. |
 
 ## Where the tracer runs
 
