@@ -11,22 +11,24 @@ pub enum Version {
     V4,
     V5,
     V6,
-    #[default]
     V7,
+    #[default]
+    V8,
 }
 
 /// The version under which this release activates a policy.
 pub const ALGORITHM_VERSION: u32 = Version::CURRENT as u32;
-const CURRENT_MARKER: &str = "\n# shadowtee algorithm version 7\n";
-const MARKERS: [(Version, &str); 4] = [
+const CURRENT_MARKER: &str = "\n# shadowtee algorithm version 8\n";
+const MARKERS: [(Version, &str); 5] = [
     (Version::V4, "\n# shadowtee algorithm version 4\n"),
     (Version::V5, "\n# shadowtee algorithm version 5\n"),
     (Version::V6, "\n# shadowtee algorithm version 6\n"),
+    (Version::V7, "\n# shadowtee algorithm version 7\n"),
     (Version::CURRENT, CURRENT_MARKER),
 ];
 
 impl Version {
-    pub const CURRENT: Self = Self::V7;
+    pub const CURRENT: Self = Self::V8;
 }
 
 fn split_marker(text: &str) -> (&str, Version) {

@@ -10,6 +10,7 @@ mod integer_groups;
 mod interval;
 mod local_date;
 mod number;
+mod prefix;
 mod span;
 mod symbol;
 mod word;

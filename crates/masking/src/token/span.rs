@@ -8,6 +8,7 @@ use super::datetime::DateTime;
 use super::integer_groups::{match_colon_groups, match_date_groups};
 use super::local_date::LocalDate;
 use super::number::is_complete_mobile_number;
+use super::prefix::match_constant_prefix;
 use super::symbol::is_symbol;
 use super::word::{UUID_DIGIT_COUNT, compute_iban_remainder, is_hex_word};
 use crate::jwt;
@@ -112,6 +113,7 @@ impl SpanKind {
 
 /// Returns the byte ranges of the units that are tokenized independently: words, and whole cards,
 /// phones, emails, UUIDs, dates, decimals and runs of emoji. The text between them is never changed.
+/// It includes the constant prefix of an opaque value.
 pub fn split_words(text: &str) -> impl Iterator<Item = Range<usize>> {
     split_spans(text).map(|(range, _)| range)
 }
@@ -152,8 +154,17 @@ impl Iterator for Spans<'_> {
     fn next(&mut self) -> Option<Self::Item> {
         let text = self.text;
         let is_start = |character: char| character.is_alphanumeric() || is_symbol(character);
-        let search_start = self.position.max(self.symbols_end);
-        let start = search_start + text[search_start..].find(is_start)?;
+        let start = loop {
+            let search_start = self.position.max(self.symbols_end);
+            let start = search_start + text[search_start..].find(is_start)?;
+            let rest = &text[start..];
+            match match_constant_prefix(rest, self.version) {
+                Some(length) if !self.has_at_sign || match_email(rest).is_none() => {
+                    self.position = start + length
+                }
+                _ => break start,
+            }
+        };
         let rest = &text[start..];
         if rest.starts_with(is_symbol) {
             self.symbols_end = start + get_prefix(rest, is_symbol).len();

@@ -79,7 +79,8 @@ fn convert_to_chunk(word: &str) -> u128 {
 }
 
 /// Returns a bit for each ASCII letter of the block, and one for each byte that is neither a letter
-/// nor punctuation that always ends a word. `-` and `_` can continue a UUID or a credential.
+/// nor punctuation that always ends a word. `-` and `_` can continue a UUID or a credential, and
+/// `:` can follow a constant prefix.
 #[inline(always)]
 fn classify_block(window: &Window) -> (u64, u64) {
     let (mut letters, mut others) = (0, 0);
@@ -92,7 +93,7 @@ fn classify_block(window: &Window) -> (u64, u64) {
         let is_letter = is_within(bytes | u8x16::splat(0x20), b'a', b'z');
         let is_joiner = bytes.simd_eq(u8x16::splat(b'-')) | bytes.simd_eq(u8x16::splat(b'_'));
         // The mask has each byte's high bit, which text other than ASCII sets.
-        let is_other = is_within(bytes, b'0', b'9') | is_joiner | bytes;
+        let is_other = is_within(bytes, b'0', b':') | is_joiner | bytes;
         letters |= u64::from(is_letter.to_bitmask()) << (index * CHUNK_LENGTH);
         others |= u64::from(is_other.to_bitmask()) << (index * CHUNK_LENGTH);
     }

@@ -300,6 +300,43 @@ fn tokens_are_stable_across_releases() {
 }
 
 #[test]
+fn an_opaque_value_keeps_a_constant_prefix_but_no_name() {
+    let values = ["5feceb66ffc86f38d952786c6d696c79", "kT-z_a4Bc9x-Qw_e1R", "4111111111111111"];
+    for value in values {
+        for prefix in ["r:", "R:", "sess_", "token:", "api_key_"] {
+            let expected = format!("{} {prefix}{}", tokenize("Bearer"), tokenize(value));
+            assert_eq!(tokenize(&format!("Bearer {prefix}{value}")), expected);
+        }
+        for (word, separator) in
+            [("ann", "_"), ("lee", ":"), ("r", "_"), ("r", ": "), ("sess", " ")]
+        {
+            let expected = [&tokenize(word), separator, &tokenize(value)].concat();
+            assert_eq!(tokenize(&[word, separator, value].concat()), expected);
+        }
+    }
+    assert_eq!(tokenize("r:Lee"), [tokenize("r"), tokenize("Lee")].join(":"));
+    assert!(!tokenize("key_accountmanagement@example.test").starts_with("key"));
+    assert_eq!(
+        create_masker("").scrub_text("token_4111111111111111"),
+        tokenize("token_4111111111111111")
+    );
+}
+
+#[test]
+fn a_cached_word_is_not_masked_as_a_constant_prefix() {
+    let text = "r r r token token r:5feceb66ffc86f38d952786c6d696c79 token:5feceb66ffc86f38d952786c6d696c79";
+    let mut masker = create_masker("");
+    for index in 0..4 {
+        let text = format!("{text} {index}");
+        let exchange =
+            crate::build_exchange("POST /", &[("content-type", "text/plain")], text.as_bytes());
+        let masked =
+            masker.mask_exchange(shadowtee_masking::Direction::Inbound, &exchange).unwrap();
+        assert_eq!(masked.request.body, tokenize(&text).as_bytes());
+    }
+}
+
+#[test]
 fn emoji_are_tokenized_and_leave_the_tokens_around_them_alone() {
     for symbols in ["🤰💊🏥", "✡☪♿", "🇮🇱🇵🇸", "⠁⠝⠝"] {
         let token = tokenize(symbols);

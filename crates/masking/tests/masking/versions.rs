@@ -64,3 +64,15 @@ fn a_policy_of_version_6_keeps_what_its_types_admitted() {
     assert_eq!(masker.mask_exchange(Direction::Inbound, &exchange).unwrap().request.body, body[..]);
     assert!(stored.is_earlier_version_of(&Policy::parse(text).unwrap()));
 }
+
+#[test]
+fn a_policy_of_version_7_masks_the_prefix_of_an_opaque_value() {
+    let stored = Policy::parse_stored("\n# shadowtee algorithm version 7\n").unwrap();
+    let masker = Masker::new(&Key::from_bytes([7; 32]), &stored);
+    let value = "5feceb66ffc86f38d952786c6d696c79";
+    let expected = [masker.tokenize_text("sess"), masker.tokenize_text(value)].join("_");
+    assert_eq!(masker.tokenize_text(&format!("sess_{value}")), expected);
+    assert!(
+        !expected.starts_with("sess") && stored.is_earlier_version_of(&Policy::parse("").unwrap())
+    );
+}
