@@ -109,6 +109,7 @@ impl Comparator {
     ) -> Outcome {
         let mut outcome = recording.outcome.clone();
         if let Some(response) = outcome.received_response_mut() {
+            crate::identifier::echo_call_ids(&recording.request, call, response);
             // An echoed value comes first, because its token may equal a mapped value by chance.
             echo_generated_values(&recording.request, call, response);
             if session.mapping_count() > 0 {

@@ -14,7 +14,7 @@ use super::message::{are_headers_equal, build_headers, is_side_only_field};
 use crate::body::{
     Format, decode, decode_message_body, describe_byte_order_mark, elide_json_bodies, parse_form,
 };
-use crate::identifier::{FieldName, looks_random};
+use crate::identifier::{FieldName, looks_random, renumber_calls};
 use crate::input::{CallAnswer, Effect, ObservedCall, is_safe_method};
 use crate::pair::{Pair, TimeTolerance};
 use crate::scope::{Scope, Settings};
@@ -122,7 +122,8 @@ pub(crate) fn build_tree(request: &Request) -> Value<'_> {
     build_tree_with_body(request, decode_message_body(&request.headers, &request.body))
 }
 
-fn build_tree_with_body<'a>(request: &'a Request, body: Value<'a>) -> Value<'a> {
+fn build_tree_with_body<'a>(request: &'a Request, mut body: Value<'a>) -> Value<'a> {
+    renumber_calls(&mut body);
     let mut members = vec![
         ("body".into(), body),
         ("path".into(), Value::String(request.path().into())),

@@ -1,6 +1,7 @@
 //! Generated identifiers: how they are learned, remembered and rewritten.
 
 mod equality;
+mod json_rpc;
 mod keys;
 mod learn;
 mod moved;
@@ -11,6 +12,7 @@ mod session;
 mod shape;
 
 pub(crate) use self::equality::is_equal_modulo_terms;
+pub(crate) use self::json_rpc::{echo_call_ids, renumber_calls};
 pub use self::keys::KeyMap;
 pub(crate) use self::learn::{learn_identifiers, names_new_resource};
 pub(crate) use self::moved::{MovedKeys, split_formatted_key};
