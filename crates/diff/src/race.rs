@@ -2,6 +2,7 @@
 //! only with itself.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use shadowtee_capture::Outcome;
 use shadowtee_verdict::{Channel, DifferenceKind, Race};
@@ -13,6 +14,7 @@ use crate::differences::scrub_and_truncate;
 use crate::identifier::SessionState;
 use crate::input::{CallAnswer, Effect, ObservedCall, Production, format_route};
 use crate::pair::{Pair, Relation, TimeTolerance};
+use crate::profile::is_changed_duration;
 use crate::scope::{MAX_FIELD_BYTES, Scope};
 
 /// One execution of two requests on one side.
@@ -24,6 +26,8 @@ pub struct Trial {
     pub calls: [Vec<Effect>; 2],
     /// The rows and store writes of both.
     pub writes: Vec<Effect>,
+    /// The virtual time from each request to its response.
+    pub latencies: [Duration; 2],
 }
 
 /// The fields that show no race of the candidate: they vary without an overlap, or the control races there too.
@@ -162,11 +166,17 @@ impl RaceAnalysis<'_> {
         let is_noise = |it: &Deviation| {
             !it.terms.is_empty() && scope.profile().get_variation(scope.route, &it.field).is_some()
         };
+        // A lock rightly lengthens the duration that the waiting request measures.
+        let is_duration = |deviation: &Deviation| {
+            let mut owners = (0..2).filter(|&it| it == index || !deviation.channel.is_captured());
+            owners.any(|owner| is_changed_duration(deviation, trials.map(|it| it.latencies[owner])))
+        };
         let mut deviations = pair.findings.deviations;
         deviations.retain(|it| {
             !(self.excused.0.contains(&(it.channel, it.field.clone()))
                 || (it.kind == DifferenceKind::Reordered && it.channel == Channel::Writes)
                 || is_noise(it)
+                || is_duration(it)
                 || scope.find_acceptance(it).is_some()
                 || (is_stub_value(it) && !is_other_requests_value(it)))
         });

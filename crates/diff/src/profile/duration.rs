@@ -83,6 +83,14 @@ fn follows_virtual_latency(
     (rests[0] - rests[1]).abs() < tolerance && rests.iter().all(|&rest| rest > -tolerance)
 }
 
+/// Whether `deviation` is between the durations that a service has measured in two executions with virtual `latencies`.
+pub(crate) fn is_changed_duration(deviation: &Deviation, latencies: [Duration; 2]) -> bool {
+    latencies[0].abs_diff(latencies[1]).as_secs_f64() >= MIN_CONSTANT_CHANGE_SECONDS
+        && UNITS_PER_SECOND
+            .iter()
+            .any(|&units| follows_virtual_latency(deviation, latencies, units))
+}
+
 impl Scope<'_> {
     /// Learns the fields in which the sides of `rounds` differ as their latencies do.
     pub(crate) fn learn_durations(&self, rounds: &[Round], results: &[RoundResult]) {

@@ -19,6 +19,7 @@ use shadowtee_verdict::{DifferenceKind, PathCounts, RarePath, Side};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use self::choices::ChoiceBalance;
+pub(crate) use self::duration::is_changed_duration;
 use self::edges::Edges;
 use self::format::ValueFormat;
 pub(crate) use self::invariants::Noise;

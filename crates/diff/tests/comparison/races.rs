@@ -10,7 +10,12 @@ fn build_trial(behaviors: [Behavior; 2]) -> Trial {
     let [(first_calls, mut writes), (second_calls, other_writes)] =
         [first.effects, second.effects].map(|it| it.into_iter().partition::<Vec<_>, _>(is_call));
     writes.extend(other_writes);
-    Trial { outcomes: [first.outcome, second.outcome], calls: [first_calls, second_calls], writes }
+    Trial {
+        outcomes: [first.outcome, second.outcome],
+        calls: [first_calls, second_calls],
+        writes,
+        latencies: Default::default(),
+    }
 }
 
 fn use_analysis<T>(rules: &str, action: impl FnOnce(&mut RaceAnalysis) -> T) -> T {
@@ -119,4 +124,27 @@ fn a_call_is_no_race_if_only_its_answer_differs() {
     assert_eq!([find(&[CallAnswer::Recording(0)]), find(&[CallAnswer::Unanswered])], [""; 2]);
     let races = find(&[CallAnswer::Recording(0), CallAnswer::StubbedWrite]);
     assert!(races.contains("/events#shared"), "{races}");
+}
+
+#[test]
+fn a_value_is_no_race_only_if_it_has_grown_by_its_requests_waiting_time() {
+    let build = |totals, latencies_ms: [u64; 2]| Trial {
+        latencies: latencies_ms.map(std::time::Duration::from_millis),
+        ..build_totals(totals)
+    };
+    for (totals, latencies_ms, is_race) in [
+        ([40, 80], [42, 82], false),
+        ([40, 78], [42, 82], true),
+        ([80, 40], [42, 82], true),
+        ([40, 41], [42, 43], true),
+    ] {
+        let serial = [(); 2].map(|()| build([40, 40], [42, 42]));
+        let races = use_analysis("", |it| it.list_races(&serial, &build(totals, latencies_ms)));
+        assert_eq!(!races.is_empty(), is_race, "{totals:?}");
+    }
+    // An amount above the latency is no duration.
+    let serial = [(); 2].map(|()| build([900, 900], [42, 42]));
+    assert!(
+        !use_analysis("", |it| it.list_races(&serial, &build([900, 940], [42, 82]))).is_empty()
+    );
 }

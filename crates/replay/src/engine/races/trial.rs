@@ -56,6 +56,8 @@ struct Progress {
     /// It is also set if the request cannot be sent.
     sent: CancellationToken,
     has_ended: Cell<bool>,
+    /// In virtual time.
+    latency: Cell<Duration>,
 }
 
 /// Moves the virtual time, releases the statements, and starts the second request.
@@ -211,7 +213,7 @@ impl TrialInput<'_> {
             step_times: Default::default(),
         };
         let send = async |index: usize| {
-            let Progress { start, sent, has_ended } = &progress[index];
+            let Progress { start, sent, has_ended, latency } = &progress[index];
             if stop.run_until_cancelled(start.cancelled()).await.is_none() {
                 return Ok(Outcome::Failure(Failure::Timeout));
             }
@@ -220,7 +222,9 @@ impl TrialInput<'_> {
                 stop.cancelled().await;
             };
             let (_, encoded) = &self.samples[index].input.prepared.sides[side];
+            let start_time = instance.sandbox().read_timers().now;
             let result = instance.send_request_until(encoded, timeout).await;
+            latency.set(instance.sandbox().read_timers().now.saturating_sub(start_time));
             has_ended.set(true);
             sent.cancel();
             result.map(|observation| observation.outcome)
@@ -254,10 +258,16 @@ impl TrialInput<'_> {
         }
         // A transaction that an earlier execution left open is no reason for a private database.
         if let Some(cause) = report.unsupported.as_ref().filter(|_| !report.has_stale_transaction) {
+            instance.restart();
             return Err(context.to_fallback_error(cause));
         }
         let has_state =
             state_error.is_none() && report.view_error.is_none() && report.unsupported.is_none();
-        Ok(TrialResult { trial: Trial { outcomes, calls, writes }, step_times, has_state })
+        let latencies = progress.each_ref().map(|it| it.latency.get());
+        Ok(TrialResult {
+            trial: Trial { outcomes, calls, writes, latencies },
+            step_times,
+            has_state,
+        })
     }
 }
