@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::body::{Format, WHITESPACE_SUFFIX, decode};
 use crate::channel::{
-    SHARED_CALL_SUFFIX, is_call_marker, is_request_count, is_side_only_field,
+    SHARED_CALL_SUFFIX, are_stream_ids_near, is_call_marker, is_request_count, is_side_only_field,
     is_unaccepted_encoding,
 };
 use crate::deviation::{ChangedTerm, Deviation};
@@ -173,7 +173,12 @@ impl<'a> Pair<'a> {
                                 && (mask(known) == reference || mask(reference) == known)
                         })
                 }
-                Relation::Sides => self.session.is_shadow_pair(reference, actual),
+                Relation::Sides => {
+                    self.session.is_shadow_pair(reference, actual)
+                        || self
+                            .known_keys
+                            .is_some_and(|it| it.are_transaction_ids(reference, actual))
+                }
                 Relation::Repetitions => false,
             }
     }
@@ -454,6 +459,8 @@ impl<'a> Pair<'a> {
     ) -> (Vec<Term<'t>>, bool) {
         if self.is_mapped(reference, actual) {
             return (Vec::new(), false);
+        } else if channel == Channel::Writes && are_stream_ids_near(field, [reference, actual]) {
+            return (Vec::new(), true);
         }
         let masker = self.scope.masker();
         let production = match self.relation {

@@ -87,6 +87,8 @@ impl GeneratedKey {
 pub struct BranchCommits {
     /// The changes of each transaction, in commit order within each database.
     pub transactions: Vec<Vec<RowChange>>,
+    /// The IDs of those transactions. A private database reports none.
+    pub transaction_ids: Vec<u32>,
     /// Notifications and similar effects.
     pub events: Vec<DatabaseEvent>,
     /// The large objects that were written or removed, as inserts and deletes of a table that a patch can have too. Its
@@ -118,6 +120,7 @@ impl BranchCommits {
     pub fn new(state: State) -> Self {
         Self {
             transactions: Vec::new(),
+            transaction_ids: Vec::new(),
             events: Vec::new(),
             large_objects: Vec::new(),
             schema_changes: Vec::new(),

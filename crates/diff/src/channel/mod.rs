@@ -4,6 +4,7 @@ mod calls;
 mod content;
 mod credential;
 mod message;
+mod random_targets;
 mod response;
 mod rows;
 mod writes;
@@ -18,4 +19,4 @@ pub(crate) use self::message::{
 };
 pub(crate) use self::rows::RowVersions;
 pub use self::rows::{OwnColumn, OwnRow, OwnRows, RowDifference, format_table_name};
-pub(crate) use self::writes::build_write_members;
+pub(crate) use self::writes::{are_stream_ids_near, build_write_members};

@@ -11,11 +11,26 @@ use shadowtee_verdict::{Channel, DifferenceKind};
 
 use super::content::{decode_content, decode_opaque};
 use super::message::is_tracing_header;
+use super::random_targets::unify_random_targets;
 use crate::input::Effect;
 use crate::pair::Pair;
-use crate::value::{Member, Value};
+use crate::value::{Member, Value, is_digits};
 use crate::walk::{Operand, Walker};
 use crate::write::{StoreWrite, WriteValue};
+
+/// Each Redis server reads the clock with an error of up to a millisecond.
+const MAX_STREAM_SKEW_MS: u64 = 2;
+
+/// Whether `ids` are those that two servers can give one entry of a stream at one time. A sequence number counts the
+/// entries of its millisecond, so an earlier entry's other time changes it too.
+pub(crate) fn are_stream_ids_near(field: &str, ids: [&str; 2]) -> bool {
+    let parse_time = |id: &str| {
+        let (time, sequence) = id.split_once('-')?;
+        time.parse::<u64>().ok().filter(|_| time.len() == 13 && is_digits(sequence))
+    };
+    let [Some(left), Some(right)] = ids.map(parse_time) else { return false };
+    left.abs_diff(right) <= MAX_STREAM_SKEW_MS && (left != right || field.ends_with(" added[].id"))
+}
 
 fn build_members<'a>(members: impl Iterator<Item = &'a (String, WriteValue)>) -> Value<'a> {
     let mut members: Vec<Member> =
@@ -62,6 +77,8 @@ impl Pair<'_> {
         if writes[0] == writes[1] && self.moved_keys.is_empty() {
             return;
         }
+        let mut writes = writes.map(|side| Vec::from_iter(side.into_iter().map(Cow::Borrowed)));
+        unify_random_targets(&mut writes);
         let trees = writes
             .each_ref()
             .map(|side| Vec::from_iter(side.iter().map(|write| build_tree(write))));
@@ -88,7 +105,7 @@ impl Pair<'_> {
             // By entry, the actual index of the latest write so far, and its reference index.
             let mut latest_indexes = HashMap::default();
             for (left, right, label) in pairs {
-                let (write, other) = (writes[0][left], writes[1][right]);
+                let (write, other) = (&*writes[0][left], &*writes[1][right]);
                 let entry =
                     [write, other].map(|it| (&it.source, &it.target, &it.key, it.order_group));
                 let latest = latest_indexes.entry(entry).or_insert((right, left));

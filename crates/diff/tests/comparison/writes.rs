@@ -252,3 +252,56 @@ fn a_personal_value_that_the_candidate_publishes_is_not_stored() {
     assert!(text.contains("value.to") && text.contains("write: bus produce t"), "{text}");
     assert!(!text.contains("morag"), "{text}");
 }
+
+#[test]
+fn a_random_key_is_paired_although_its_template_has_a_prefix_by_chance() {
+    const BASE64: &str = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+    // A correct candidate has `prefix` in one execution of the last request, and a wrong one in all.
+    for (prefix, random_length, expected) in [
+        ("session:add_", 28, "match"),
+        ("session:Xq_y_", 27, "match"),
+        ("session:admin_", 32, "mismatch"),
+        ("cookies:add_", 28, "mismatch"),
+    ] {
+        let mut session = Session::new();
+        let mut compare = |is_last: bool| {
+            let execution_count = std::cell::Cell::new(0);
+            session.describe_service("POST /logins", |execution| {
+                let is_candidate =
+                    is_last && execution.role == Role::Candidate && execution.is_alone;
+                execution_count.update(|count| count + u32::from(is_candidate));
+                let has_prefix =
+                    is_candidate && (expected != "match" || execution_count.get() == 1);
+                let (prefix, length) =
+                    if has_prefix { (prefix, random_length) } else { ("session:", 32) };
+                let key = [prefix, &execution.random.draw_text(BASE64, length)].concat();
+                publish(&[build_message(&[prefix, "{}"].concat(), &key, "7")])
+            })
+        };
+        (0..20).for_each(|_| assert_eq!(compare(false), "match"));
+        assert_eq!(compare(true).split(';').next(), Some(expected), "{prefix}");
+    }
+}
+
+#[test]
+fn the_ids_of_a_stream_entry_may_differ_by_the_error_of_the_servers_clocks() {
+    let build_write = |part: &'static str, id: &str| {
+        let entry = WriteValue::Map(vec![("id".into(), to_value(id))]);
+        let parts = vec![(part.into(), WriteValue::List(vec![entry]))];
+        [StoreWrite { parts, ..build_message("events", "events", "") }]
+    };
+    let format_id =
+        |delay_ms: u64, sequence: u64| format!("{}-{sequence}", CAPTURE_UNIX_MS + delay_ms);
+    for (part, control, candidate, is_equal) in [
+        ("added", format_id(500, 0), format_id(501, 0), true),
+        ("added", format_id(500, 3), format_id(501, 0), true),
+        ("added", format_id(501, 1), format_id(501, 0), true),
+        ("added", format_id(500, 0), format_id(503, 0), false),
+        ("added", "7-0".into(), "8-0".into(), false),
+        ("removed", format_id(500, 0), format_id(500, 1), false),
+    ] {
+        let verdict =
+            describe_writes("", &build_write(part, &control), &build_write(part, &candidate));
+        assert_eq!(verdict == "match", is_equal, "{control} and {candidate}: {verdict}");
+    }
+}

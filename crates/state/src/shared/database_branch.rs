@@ -130,6 +130,7 @@ impl DatabaseBranch {
                 rows.push(table.create_change(change.operation, values, has_produced));
             }
             mark_transaction_ids(&mut rows, transaction.id);
+            commits.transaction_ids.push(transaction.id);
             commits.transactions.extend(Some(rows).filter(|rows| !rows.is_empty()));
             let notifications = transaction.notifications.into_iter();
             commits.events.extend(
