@@ -64,6 +64,16 @@ impl Comparator {
         deviations.into_iter().map(|deviation| deviation.field).collect()
     }
 
+    /// Learns those of `fields` in which the control differs between `round` and the `earlier` one, whose sessions had
+    /// drawn other values. Production's value cannot be expected there, but the candidate must still have the control's.
+    pub fn learn_derived_fields(&self, round: &Round, earlier: &Round, fields: &BTreeSet<String>) {
+        self.use_scope(round, |scope| {
+            let mut deviations = round.compare_repetition(scope, earlier);
+            deviations.retain(|found| fields.contains(&found.field) || found.is_structural());
+            scope.learn_variations(&deviations, Inputs::Different, true);
+        });
+    }
+
     /// Learns as noise how the control differs in `fields` between `round` and the `earlier` one. Both had new
     /// processes, which first executed the session's earlier requests.
     pub fn learn_drawn_fields(&self, round: &Round, earlier: &Round, fields: &BTreeSet<String>) {

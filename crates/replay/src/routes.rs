@@ -129,6 +129,8 @@ pub(crate) struct RouteHistory {
     pub omission_checks: Backoff,
     /// Repeating a match on shared rows that its request does not mention.
     pub row_checks: Backoff,
+    /// Repeating a session for new draws, because the control differs from production on its session's Redis keys.
+    pub draw_checks: Backoff,
     /// Whether the control has reproduced it on production's values, and not on those that the control had drawn.
     pub reads_drawn_values: bool,
     /// For each field in which the sides have differed, whether that came from the values that they had drawn.

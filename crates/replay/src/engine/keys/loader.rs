@@ -39,13 +39,15 @@ impl LoadedKeys {
             let (version, current_state) = (view.find_version(side, &key), get_state(&key)?);
             if !view.is_last_version(side, &key, version.as_ref())
                 || view.write_deadlines.contains_key(&key)
+                || view.common_states.contains_key(&key)
             {
                 self.outdated_keys.insert(key.clone());
             }
-            let state = match version {
-                Some(version) => {
+            let common_state = view.common_states.get(&key).cloned();
+            let state = match common_state.or_else(|| Some(view.get_state(&key, &*version?))) {
+                Some(state) => {
                     self.bases.entry(key.clone()).or_insert_with(|| current_state.clone());
-                    view.get_state(&key, &version)
+                    state
                 }
                 None => self.bases.remove(&key).unwrap_or_else(|| current_state.clone()),
             };

@@ -3,6 +3,7 @@
 //! Production's Redis has no change log. So a request gets the snapshot, the writes of its own session,
 //! and those of the partition's other requests that production had answered before it began.
 
+mod common_states;
 mod late_writes;
 mod loader;
 mod replaced_versions;
@@ -123,6 +124,8 @@ pub(super) struct KeyView {
     private_keys: HashSet<StoreKey>,
     /// These keys lack the late writes from that time on. Any other has all writes of its version.
     write_deadlines: HashMap<StoreKey, Timestamp>,
+    /// Both sides have these states, whatever their versions are.
+    common_states: HashMap<StoreKey, KeyState>,
     /// The shared versions that its executions have seen, which the log may have removed since.
     pinned_versions: Rc<RefCell<SideVersions>>,
     /// The same for those of `session`.
@@ -250,6 +253,7 @@ impl KeyLog {
             session: session.clone(),
             private_keys: HashSet::default(),
             write_deadlines: HashMap::default(),
+            common_states: HashMap::default(),
             pinned_versions: Rc::default(),
             pinned_own_versions: Rc::default(),
         }
@@ -327,6 +331,9 @@ impl KeyView {
 
     /// Returns `None` for a key that `side` has never written.
     fn find_state(&self, side: Side, key: &StoreKey) -> Option<KeyState> {
+        if let Some(state) = self.common_states.get(key) {
+            return Some(state.clone());
+        }
         let base = self.log.sides.borrow()[side as usize].keys.get(key)?.base.clone();
         Some(self.find_version(side, key).map_or(base, |version| self.get_state(key, &version)))
     }
@@ -338,7 +345,7 @@ impl KeyView {
         let added = log.keys_by_sequence.range(sequence_start.min(self.get_sequence_end())..);
         let later = log.keys_by_order.range((self.time, 0)..).map(|(_, key)| key);
         let own = self.session.0[side as usize].keys().chain(&self.private_keys);
-        let own = own.chain(self.write_deadlines.keys());
+        let own = own.chain(self.write_deadlines.keys()).chain(self.common_states.keys());
         added.map(|(_, key)| key).chain(later).chain(own).cloned().collect()
     }
 

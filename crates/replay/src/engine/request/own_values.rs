@@ -25,7 +25,7 @@ use crate::subject::Subject;
 
 /// A field does not depend on the draws if this many new ones leave it unchanged. A choice between two values passes
 /// that by chance once in 4,096 times.
-const DRAW_COUNT: usize = 6;
+pub(super) const DRAW_COUNT: usize = 6;
 /// A field that does gets this many, to measure its format.
 const MAX_DRAW_COUNT: usize = 24;
 /// A route's further fields are tested for each request.
@@ -65,12 +65,12 @@ impl RequestReplay<'_> {
         distance + usize::from(execution.has_refused_patch) * OTHER_STATUS_DISTANCE
     }
 
-    fn list_side_differences(&self, execution: &Execution) -> Fields {
+    pub(super) fn list_side_differences(&self, execution: &Execution) -> Fields {
         self.engine.context.comparator.list_side_differences(&execution.round)
     }
 
     /// Whether `field` of the request's route depends on the session's random values, if that is known.
-    fn get_draw_dependence(&self, field: &str) -> Option<bool> {
+    pub(super) fn get_draw_dependence(&self, field: &str) -> Option<bool> {
         self.use_route(|route| route.draw_dependences.get(field).copied())
     }
 
@@ -148,6 +148,9 @@ impl RequestReplay<'_> {
         if best.view != *first_view
             && let Some(other) = self.choose_values(&best.view, &best.execution).await?
         {
+            return Ok(Some(other));
+        }
+        if let Some(other) = Box::pin(self.try_common_draws(best)).await? {
             return Ok(Some(other));
         }
         self.try_key_order(best).await
@@ -297,7 +300,7 @@ impl RequestReplay<'_> {
 
     /// Returns those of `fields`, in which the sides of `execution` differ, that follow from random values.
     /// `needs_noise` makes them noise.
-    async fn find_drawn_fields(
+    pub(super) async fn find_drawn_fields(
         &self,
         view: &View,
         execution: &Execution,
@@ -313,8 +316,7 @@ impl RequestReplay<'_> {
         let plain = self.execute_on_spare_pair(view, 0, AllowedHistory::Any).await?;
         let mut drawn =
             &context.comparator.list_control_differences(&plain.round, &execution.round) & &fields;
-        let _guard =
-            context.measurements.lock_kind(hash_value(("draws", self.subject.route))).await;
+        let _guard = self.lock_draws().await;
         fields = &(&fields & &self.list_side_differences(&plain)) - &drawn;
         fields.retain(|field| match self.get_draw_dependence(field) {
             Some(true) if !needs_noise => !drawn.insert(field.clone()),
@@ -324,6 +326,11 @@ impl RequestReplay<'_> {
             drawn.extend(self.repeat_draws(view, execution, &fields, needs_noise).await?);
         }
         Ok(drawn)
+    }
+
+    /// Waits until no other request of the route repeats its session for new draws.
+    pub(super) async fn lock_draws(&self) -> impl Sized {
+        self.engine.context.measurements.lock_kind(hash_value(("draws", self.subject.route))).await
     }
 
     /// Like [`Self::find_drawn_fields`], by repeating the session's earlier requests, which draw new values.
@@ -388,8 +395,9 @@ impl RequestReplay<'_> {
     pub(super) fn record_draws(
         &self,
         session: &mut SessionMemory,
-        Execution { round, keys, .. }: &Execution,
+        execution @ Execution { round, keys, .. }: &Execution,
     ) {
+        self.record_random_key(execution);
         let has_stream = keys.iter().any(KeyActivity::has_changed_stream);
         let min_skew = if has_stream { STREAM_CLOCK_SKEW } else { Duration::ZERO };
         session.identifiers.clock_skew = round.get_next_clock_skew().max(min_skew);

@@ -24,6 +24,8 @@ pub(crate) struct SessionDependence {
     credit: u64,
     /// The `credit` that the last proof gave.
     last_credit: u64,
+    /// Whether a request has written a random value to Redis, which its session may read.
+    pub(super) has_random_key: bool,
 }
 
 impl SessionDependence {

@@ -175,7 +175,11 @@ impl RequestReplay<'_> {
         Ok(!context.comparator.is_control_repeated(&earlier.round, &execution.round))
     }
 
-    async fn execute_on_keys(&self, view: &View, keys: &KeyView) -> Result<Execution, ReplayError> {
+    pub(super) async fn execute_on_keys(
+        &self,
+        view: &View,
+        keys: &KeyView,
+    ) -> Result<Execution, ReplayError> {
         let (Engine { pool, production, .. }, input) =
             (self.engine, PairInput { keys, ..self.build_input(view, 0) });
         let mut execution =

@@ -163,6 +163,16 @@ pub(super) fn describe_command(command: &Command, arguments: &[Bytes]) -> Parts 
     parts
 }
 
+/// Returns `content` without the cardinality that a HyperLogLog caches in its header. `PFCOUNT` writes that.
+fn clear_cached_count(content: &Bytes) -> Bytes {
+    match content.split_first_chunk::<16>() {
+        Some((header @ [b'H', b'Y', b'L', b'L', 0 | 1, 0, 0, 0, ..], registers)) => {
+            [&header[..8], &[0; 8], registers].concat().into()
+        }
+        _ => content.clone(),
+    }
+}
+
 fn get_type_name(value: &Value) -> &'static str {
     match value {
         Value::String(_) => "string",
@@ -239,8 +249,9 @@ pub(super) fn describe_values(
     let mut parts = Vec::from_iter(old.is_none().then(|| ("type", build_text(get_type_name(new)))));
     match (old, new) {
         _ if old == Some(new) && removed_names.is_empty() => {}
-        (Some(Value::String(old)), Value::String(new)) if old == new => {}
-        (_, Value::String(content)) => parts.push(("value", content.clone().into())),
+        (Some(Value::String(old)), Value::String(new))
+            if clear_cached_count(old) == clear_cached_count(new) => {}
+        (_, Value::String(content)) => parts.push(("value", clear_cached_count(content).into())),
         (_, Value::Hash(new)) => {
             let old = if let Some(Value::Hash(old)) = old { old } else { &Default::default() };
             let [old, new] = [old, new].map(|fields| BTreeMap::from_iter(fields.clone()));

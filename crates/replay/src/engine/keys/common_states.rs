@@ -1,0 +1,66 @@
+//! Gives both sides one state of a key, to test whether a difference between them needs another.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shadowtee_redis::{Entry, Value};
+use shadowtee_verdict::Side;
+
+use super::{KeyActivity, KeyState, KeyView, StoreKey};
+
+impl KeyView {
+    /// Iterates over the keys in `activity` whose visible version on `side` is the session's own.
+    fn list_own_keys<'a>(
+        &'a self,
+        side: Side,
+        activity: &'a KeyActivity,
+    ) -> impl Iterator<Item = &'a StoreKey> {
+        activity.accessed_keys.iter().filter(move |key| {
+            let Some(own) = self.session.find_version(side, key) else { return false };
+            // A repetition of the session adds a version with the same time.
+            self.find_version(side, key).is_some_and(|visible| visible.order.0 == own.order.0)
+        })
+    }
+
+    /// Whether the control has accessed a key in `activities` that its session has written.
+    pub fn has_own_key(&self, activities: &[KeyActivity; 2]) -> bool {
+        self.list_own_keys(Side::Control, &activities[Side::Control as usize]).next().is_some()
+    }
+
+    /// Returns this view with the control's state on both sides, for each key in `activities` that the session has
+    /// written with different values. Returns `None` if there is no such key.
+    pub fn share_control_states(&self, activities: &[KeyActivity; 2]) -> Option<Self> {
+        let keys = self.list_own_keys(Side::Candidate, &activities[Side::Candidate as usize]);
+        let states = keys.filter_map(|key| {
+            let [candidate, control] =
+                [Side::Candidate, Side::Control].map(|side| self.find_state(side, key).flatten());
+            (candidate?.value != control.as_ref()?.value).then(|| (key.clone(), control))
+        });
+        self.add_common_states(states.collect())
+    }
+
+    /// Returns this view with a string in each key that has one of `names`, and that both sides have accessed in
+    /// `activities`. Returns `None` if there is no such key.
+    pub fn add_placeholders(
+        &self,
+        activities: &[KeyActivity; 2],
+        names: &[&Bytes],
+    ) -> Option<Self> {
+        let [candidate, control] = activities.each_ref().map(|it| &it.accessed_keys);
+        let keys =
+            candidate.iter().filter(|key| names.contains(&&key.1.name) && control.contains(key));
+        let states = keys.map(|key| {
+            // It is valid as a number, as JSON and as text.
+            let value = Value::String(Bytes::from_static(b"1"));
+            let entry = Entry { value, expires_at_ms: None, field_expiries: Default::default() };
+            (key.clone(), Some(Arc::new(entry)))
+        });
+        self.add_common_states(states.collect())
+    }
+
+    fn add_common_states(&self, states: Vec<(StoreKey, KeyState)>) -> Option<Self> {
+        let mut view = (!states.is_empty()).then(|| self.clone())?;
+        view.common_states.extend(states);
+        Some(view)
+    }
+}
