@@ -61,7 +61,7 @@ def test_case(cluster):
         for index in range(REQUEST_COUNT):
             cluster.send_request(kind, "GET", f"/{kind}/{100 + index}")
     exit_with_result(
-        [dict.fromkeys(KINDS, {verdict: REQUEST_COUNT}) for verdict in ["match", "mismatch"]],
+        [{kind: {verdict: REQUEST_COUNT} for kind in KINDS} for verdict in ["match", "mismatch"]],
         [
             {kind: dict(counter) for kind, counter in cluster.replay_traffic(version).items()}
             for version in ["v1", "v2"]
