@@ -39,11 +39,11 @@ use crate::values::Words;
 const MAX_EXTRA_EFFECT_COUNT: usize = 1024;
 /// The same for the bodies of its calls that have no recording.
 const MAX_EXTRA_CALL_BYTES: usize = 32 << 20;
-/// One request's calls that a stub or a context-free recording answers are kept up to this size.
+/// One request's reads that a stub or a context-free recording answers are kept up to this size.
 const MAX_SHARED_CALL_BYTES: usize = 4 << 20;
 /// What each of them counts beside its body.
 const SHARED_CALL_OVERHEAD_BYTES: usize = 4096;
-/// The store writes of one request, and the unowned ones that wait to be taken, are kept up to this size.
+/// The writes of one request to stores and stubs, and the unowned ones that wait to be taken, are kept up to this size.
 const MAX_WRITE_BYTES: usize = 64 << 20;
 /// How many unowned effects wait to be taken, and how many of their recordings are remembered.
 const MAX_UNOWNED_COUNT: usize = 1 << 16;
@@ -208,9 +208,12 @@ impl OpenRequest {
     }
 
     fn add_shared_call(&mut self, call: ObservedCall) {
-        if self.shared_call_bytes < MAX_SHARED_CALL_BYTES {
+        let byte_count = SHARED_CALL_OVERHEAD_BYTES + call.request.body.len();
+        if call.answer == CallAnswer::StubbedWrite {
+            self.add_write(Effect::Call(call), byte_count);
+        } else if self.shared_call_bytes < MAX_SHARED_CALL_BYTES {
             self.shared_call_count += 1;
-            self.shared_call_bytes += SHARED_CALL_OVERHEAD_BYTES + call.request.body.len();
+            self.shared_call_bytes += byte_count;
             self.effects.push(Effect::Call(call));
         }
     }
