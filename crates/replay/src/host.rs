@@ -23,6 +23,16 @@ const OVERLAY_DIRECTORY: &str = "overlays";
 const LOG_DIRECTORY: &str = "logs";
 const LOCK_FILE: &str = "lock";
 
+/// A container sees its own cgroup here. The content is `max` if that has no limit.
+const MEMORY_LIMIT_PATH: &str = "/sys/fs/cgroup/memory.max";
+
+/// Returns the bytes of the machine's memory, or the container's limit if that is lower.
+pub(crate) fn read_memory_size() -> u64 {
+    let system = rustix::system::sysinfo();
+    let limit = fs::read_to_string(MEMORY_LIMIT_PATH).ok().and_then(|it| it.trim().parse().ok());
+    limit.unwrap_or(u64::MAX).min(system.totalram * u64::from(system.mem_unit))
+}
+
 pub(crate) struct Host {
     pub key: Key,
     pub key_file: PathBuf,
@@ -44,6 +54,7 @@ pub(crate) struct Host {
     _directory_lock: File,
     overlay_count: AtomicU64,
     buffer_bytes: usize,
+    memory_bytes: u64,
     partition_count: AtomicUsize,
 }
 
@@ -105,6 +116,7 @@ impl Host {
             _directory_lock: directory_lock,
             overlay_count: AtomicU64::new(0),
             buffer_bytes: buffer_bytes.as_u64().try_into().unwrap_or(usize::MAX),
+            memory_bytes: read_memory_size(),
             partition_count: AtomicUsize::new(0),
         })
     }
@@ -139,6 +151,11 @@ impl Host {
     pub fn register_partition(&self) -> BufferShare<'_> {
         self.partition_count.fetch_add(1, Ordering::Relaxed);
         BufferShare(&self.partition_count)
+    }
+
+    /// Returns the memory for the processes of one partition's pairs. The other half is for the worker and its databases.
+    pub fn get_partition_pair_bytes(&self) -> u64 {
+        self.memory_bytes / 2 / self.partition_count.load(Ordering::Relaxed).max(1) as u64
     }
 
     pub fn get_partition_buffer_bytes(&self) -> usize {

@@ -77,9 +77,7 @@ fn measure_partition_capacity() -> u64 {
     const PROCESSOR_COUNT: u64 = 2;
     const MEMORY_BYTES: u64 = 4 << 30;
     let processor_count = std::thread::available_parallelism().map_or(1, usize::from) as u64;
-    let system = rustix::system::sysinfo();
-    (processor_count / PROCESSOR_COUNT)
-        .min(system.totalram * u64::from(system.mem_unit) / MEMORY_BYTES)
+    (processor_count / PROCESSOR_COUNT).min(crate::host::read_memory_size() / MEMORY_BYTES)
 }
 
 impl Worker {

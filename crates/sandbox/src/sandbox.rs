@@ -229,6 +229,11 @@ impl Sandbox {
         self.namespace.idle_monitor.wait_until_idle(timeout).await
     }
 
+    /// Returns about how many bytes of memory the processes of the idle check use, without mapped files.
+    pub fn measure_memory(&self) -> u64 {
+        self.namespace.idle_monitor.measure_memory()
+    }
+
     /// Whether the interceptor has missed a heartbeat, so that calls may be waiting for it.
     pub fn is_interceptor_stalled(&self) -> bool {
         self.heard_at.borrow().elapsed() > HEARTBEAT_INTERVAL * 2

@@ -35,6 +35,8 @@ const MAX_BLOCKED_TIME: std::time::Duration = std::time::Duration::from_millis(2
 /// A first mismatch is confirmed on this many processes of each side. Keeping as many pairs lets each
 /// route's confirmation use the same ones, without a restart.
 const CONFIRMATION_PAIR_COUNT: usize = 5;
+/// Consecutive executions of a request need different processes.
+const MIN_REPETITION_PAIR_COUNT: usize = 2;
 
 pub(super) struct ExecutorPool {
     context: Rc<RunContext>,
@@ -79,14 +81,32 @@ impl ExecutorPool {
         let executors = pairs.iter().flat_map(|pair| &pair.executors);
         executors.for_each(|executor| executor.instance.recorder.start_counting());
 
-        Ok(Self {
+        let pool = Self {
             context: context.clone(),
             serving_pairs: pairs.into_iter().map(ServingPair::new).collect(),
             last_assigned_index: Cell::default(),
             repetition_pairs,
             confirmation_pairs: SparePairs::new(CONFIRMATION_PAIR_COUNT),
             session_pair: SessionPair::default(),
-        })
+        };
+        pool.limit_spare_pairs();
+        Ok(pool)
+    }
+
+    /// Allows as many spare pairs as fit in the partition's memory, if each grows to the size of a serving pair.
+    fn limit_spare_pairs(&self) {
+        let executors = self.serving_pairs[0].pair.executors.iter();
+        let pair_bytes: u64 = executors.map(|it| it.instance.sandbox().measure_memory()).sum();
+        let pair_count = self.context.host.get_partition_pair_bytes() / pair_bytes.max(1);
+        // One more is the session pair.
+        let spare_count = (pair_count as usize).saturating_sub(self.serving_pairs.len() + 1);
+        let repetition_count = spare_count
+            .saturating_sub(1)
+            .clamp(MIN_REPETITION_PAIR_COUNT, self.serving_pairs.len() + 1);
+        self.repetition_pairs.set_max_count(repetition_count);
+        self.confirmation_pairs.set_max_count(
+            spare_count.saturating_sub(repetition_count).clamp(1, CONFIRMATION_PAIR_COUNT),
+        );
     }
 
     pub fn list_pairs(&self) -> Vec<Rc<ExecutorPair>> {
@@ -177,6 +197,7 @@ impl ExecutorPool {
 
     /// Call it once their statistics have been collected.
     pub fn stop_idle_pairs(&self) {
+        self.limit_spare_pairs();
         self.repetition_pairs.stop_idle_pairs();
         self.confirmation_pairs.stop_idle_pairs();
     }

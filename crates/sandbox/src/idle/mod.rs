@@ -93,6 +93,10 @@ impl IdleMonitor {
         receiver.await.is_ok()
     }
 
+    pub(crate) fn measure_memory(&self) -> u64 {
+        self.trees.list_items().iter().map(|tree| tree.lock().measure_memory()).sum()
+    }
+
     fn is_idle(&self) -> bool {
         let has_backlog = || self.backlogs.list_items().iter().any(|has_backlog| has_backlog());
         if has_backlog() {

@@ -185,6 +185,22 @@ impl ProcessTree {
         }
     }
 
+    /// Returns the resident bytes of its processes that no file backs. A page that they share counts for each.
+    pub(super) fn measure_memory(&self) -> u64 {
+        let pids = match self.members {
+            Members::Namespace { .. } => list_process_ids(&self.proc_directory).unwrap_or_default(),
+            Members::Process(pid) => Vec::from_iter(pid),
+        };
+        let count_pages = |pid| {
+            let file = open_file(&self.proc_directory, &format!("{pid}/statm")).ok()?;
+            let text = std::io::read_to_string(std::fs::File::from(file)).ok()?;
+            let mut counts = text.split(' ').skip(1).map_while(|count| count.parse::<u64>().ok());
+            let (resident_count, file_count) = (counts.next()?, counts.next()?);
+            resident_count.checked_sub(file_count)
+        };
+        pids.into_iter().filter_map(count_pages).sum::<u64>() * rustix::param::page_size() as u64
+    }
+
     fn list_processes(&mut self) -> Result<Vec<u32>> {
         let bubblewrap_pids = match &mut self.members {
             Members::Namespace { bubblewrap_pids } => *bubblewrap_pids,
