@@ -37,6 +37,8 @@ pub(crate) struct Session {
     pub has_gap: Cell<bool>,
     /// Whether retention may have purged some of its requests in the run, until its next request has checked that.
     pub has_purged_requests: Cell<bool>,
+    /// Whether its rows were released, so that its next request must restore them from the log.
+    pub is_unloaded: Cell<bool>,
     /// Whether two of its requests may have been replayed in the wrong order.
     has_uncertain_order: Cell<bool>,
     /// The snapshot has the writes of the requests up to this timestamp.
@@ -53,6 +55,12 @@ impl Session {
     ) -> Self {
         let predates_snapshot = started_at < snapshot_timestamp;
         Self { generation, started_at, snapshot_timestamp, predates_snapshot, ..Self::default() }
+    }
+
+    /// Releases its rows. All of its requests must be settled.
+    pub fn unload_rows(&self) {
+        self.memory.borrow_mut().forget_rows();
+        self.is_unloaded.set(true);
     }
 
     /// Takes account of the next request, which took `latency` in production. Returns why the

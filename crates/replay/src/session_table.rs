@@ -67,12 +67,16 @@ pub(crate) struct SessionTable<Session> {
     limits: SessionLimits,
     buckets: Vec<HashMap<SessionId, Entry<Session>>>,
     next_sweep_index: usize,
+    /// For each bucket, the bytes of its sessions at its last visit by `unload_sessions`, and how many had any.
+    bucket_sizes: Vec<(usize, usize)>,
+    next_unload_index: usize,
 }
 
 impl<Session> SessionTable<Session> {
     pub fn new(limits: SessionLimits) -> Self {
         let buckets = std::iter::repeat_with(HashMap::default).take(BUCKET_COUNT).collect();
-        Self { limits, buckets, next_sweep_index: 0 }
+        let bucket_sizes = vec![(0, 0); BUCKET_COUNT];
+        Self { limits, buckets, next_sweep_index: 0, bucket_sizes, next_unload_index: 0 }
     }
 
     pub fn contains(&self, id: SessionId) -> bool {
@@ -153,6 +157,47 @@ impl<Session> SessionTable<Session> {
             }
         }
     }
+
+    /// While the sessions hold over `max_byte_count` bytes, calls `unload` for those of at least the mean size that
+    /// nothing else uses, and whose requests all ended by `settled_through`. It visits buckets as `remove_ended` does.
+    pub fn unload_sessions(
+        &mut self,
+        (settled_through, max_byte_count, min_visit_count): (Timestamp, usize, usize),
+        count_bytes: impl Fn(&Session) -> usize,
+        unload: impl Fn(&Session),
+    ) {
+        let add_size = |sum: (usize, usize), size: (usize, usize)| (sum.0 + size.0, sum.1 + size.1);
+        let (mut total, mut visit_count) =
+            (self.bucket_sizes.iter().copied().fold((0, 0), add_size), 0);
+        for _ in 0..BUCKET_COUNT {
+            let index = self.next_unload_index;
+            self.next_unload_index = (index + 1) % BUCKET_COUNT;
+            let (bucket, size) = (&self.buckets[index], &mut self.bucket_sizes[index]);
+            let list_sessions = || {
+                let sessions = bucket.values().filter_map(|it| Some((it, it.session.as_ref()?)));
+                sessions.map(|(entry, it)| (entry, it, count_bytes(it))).filter(|it| it.2 > 0)
+            };
+            let others = (total.0 - size.0, total.1 - size.1);
+            *size = list_sessions().map(|it| (it.2, 1)).fold((0, 0), add_size);
+            total = add_size(others, *size);
+            for (entry, session, byte_count) in list_sessions() {
+                if total.0 <= max_byte_count {
+                    break;
+                }
+                let is_idle =
+                    entry.last_seen_at <= settled_through && Rc::strong_count(session) == 1;
+                if is_idle && byte_count >= total.0 / total.1 {
+                    unload(session);
+                    *size = (size.0 - byte_count, size.1 - 1);
+                    total = add_size(others, *size);
+                }
+            }
+            visit_count += bucket.len();
+            if visit_count >= min_visit_count {
+                break;
+            }
+        }
+    }
 }
 
 fn get_bucket_index(id: SessionId) -> usize {
@@ -161,6 +206,8 @@ fn get_bucket_index(id: SessionId) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use super::*;
 
     const LIMITS: SessionLimits =
@@ -185,6 +232,30 @@ mod tests {
         assert_eq!(classify(&mut table, 127), "released");
         table.remove_ended(Timestamp(138), usize::MAX, |_| false);
         assert!(!table.contains(id));
+    }
+
+    #[test]
+    fn only_large_idle_sessions_are_unloaded_and_only_above_the_limit() {
+        let mut table = SessionTable::new(LIMITS);
+        let mut sessions = Vec::new();
+        for (index, (byte_count, time)) in
+            (0..).zip([(1, 1), (100, 1), (100, 9), (100, 1), (100, 1)])
+        {
+            let session = Rc::new(Cell::new(byte_count));
+            sessions.push(Rc::downgrade(&session));
+            table.insert(SessionId([index; 16]), Timestamp(1), Timestamp(time), session);
+        }
+        let _executing = sessions[1].upgrade();
+        let mut unload = |max_byte_count| {
+            for _ in 0..2 {
+                let limits = (Timestamp(5), max_byte_count, usize::MAX);
+                table.unload_sessions(limits, Cell::get, |session| session.set(0));
+            }
+            Vec::from_iter(sessions.iter().map(|it| it.upgrade().unwrap().get()))
+        };
+        assert_eq!(unload(401), [1, 100, 100, 100, 100]);
+        assert_eq!(unload(400), [1, 100, 100, 0, 100]);
+        assert_eq!(unload(0), [1, 100, 100, 0, 0]);
     }
 
     #[test]

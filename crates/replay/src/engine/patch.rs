@@ -168,6 +168,10 @@ impl Patch {
         self.byte_count >= MAX_PATCH_BYTES
     }
 
+    pub fn byte_count(&self) -> usize {
+        self.byte_count
+    }
+
     /// Iterates over the rows of `table`, each with the differences that make it equal to production's.
     pub fn list_resets(&self, table: TableId) -> impl Iterator<Item = (RowId, Vec<RowDifference>)> {
         self.rows.iter().filter_map(move |(&id, row)| {

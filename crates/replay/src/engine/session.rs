@@ -154,6 +154,16 @@ impl SessionMemory {
         self.writes.iter().chain([&self.differences.patch]).map(Patch::row_count).sum()
     }
 
+    /// Returns the memory of its rows if the log's attachments alone restore them, and otherwise 0.
+    pub(crate) fn count_restorable_bytes(&self) -> usize {
+        let is_restorable = self.differences.log_end.is_none()
+            && self.differences.unfinished.is_empty()
+            && self.writes.iter().all(|patch| patch.row_count() == 0)
+            && self.on_snapshot.is_none()
+            && self.find_missing_writes().is_none();
+        if is_restorable { self.differences.patch.byte_count() } else { 0 }
+    }
+
     /// Returns why the sides may not see all of the session's earlier writes.
     pub(super) fn find_missing_writes(&self) -> Option<InconclusiveReason> {
         (self.differences.is_incomplete || self.has_inexpressible_write)
@@ -261,7 +271,7 @@ impl SessionMemory {
     }
 
     /// Forgets what a restoration from all of its requests rebuilds.
-    pub(super) fn forget_rows(&mut self) {
+    pub(crate) fn forget_rows(&mut self) {
         (self.differences, self.writes, self.identifiers, self.own_values) = Default::default();
         (self.has_inexpressible_write, self.placement.is_incomplete) = (false, true);
     }
