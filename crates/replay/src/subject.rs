@@ -1,6 +1,6 @@
 //! A request with all that production recorded for it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -33,6 +33,8 @@ pub(crate) struct Subject {
     pub production: Production,
     pub route: RouteKey,
     pub caveats: Vec<Caveat>,
+    /// Whether a wait for earlier requests' rows or keys has timed out, so that its executions may lack those.
+    pub has_missed_writes: Cell<bool>,
     /// The calls without context of its time, if the run has such calls.
     pub uncorrelated: Option<(Rc<RefCell<UncorrelatedRecordings>>, RecordingSearch)>,
 }
@@ -95,6 +97,7 @@ impl Subject {
             production,
             route,
             caveats,
+            has_missed_writes: Cell::default(),
             uncorrelated,
         }))
     }

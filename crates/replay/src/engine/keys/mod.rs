@@ -355,12 +355,14 @@ impl KeyView {
         last.map(|it| it.order) == version.map(|it| it.order)
     }
 
-    /// Returns this view with the versions that earlier requests have added meanwhile. It waits up to
-    /// `timeout` for those that are in progress.
-    pub async fn wait_for_update(&self, timeout: Duration) -> Self {
+    /// Waits until the requests that precede this view have added their versions.
+    pub async fn wait_for_writers(&self) {
         let mut writers = self.log.writers.subscribe();
-        let wait = writers.wait_for(|it| it.first().is_none_or(|first| first.0 >= self.time));
-        drop(tokio::time::timeout(timeout, wait).await);
+        drop(writers.wait_for(|it| it.first().is_none_or(|first| first.0 >= self.time)).await);
+    }
+
+    /// Returns this view with the versions that earlier requests have added meanwhile.
+    pub fn include_new_versions(&self) -> Self {
         let pinned_versions = Rc::new(RefCell::clone(&self.pinned_versions));
         Self { sequence_end: self.log.next_sequence.get().into(), pinned_versions, ..self.clone() }
     }

@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use shadowtee_diff::EffectSelection;
 use tokio::time::timeout;
 
-use super::session_rows::{LoadedRows, WRITER_TIMEOUT};
+use super::session_rows::LoadedRows;
 use super::{Outcome, RequestReplay};
 use crate::ReplayError;
 use crate::engine::pair::Execution;
@@ -54,7 +54,8 @@ impl Revision<'_> {
 impl Engine {
     /// Waits until the suspects that precede `subject` have recorded their late writes.
     pub(super) async fn wait_for_suspects(&self, subject: &Subject) {
-        _ = timeout(WRITER_TIMEOUT, self.suspects.wait_for_earlier(subject.get_start())).await;
+        _ = timeout(self.get_writer_timeout(), self.suspects.wait_for_earlier(subject.get_start()))
+            .await;
     }
 }
 

@@ -15,8 +15,8 @@ use crate::engine::pool::AllowedHistory;
 use crate::engine::search::View;
 use crate::engine::{Engine, SessionMemory};
 
-/// How long a request that has used Redis waits for the writes of earlier requests.
-const WRITER_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a request waits for the writes of the requests that overlap it, which may be waiting for it.
+const OVERLAP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A request that fills a cache has read its value at most this long before its response.
 const MAX_FILL_DELAY: Duration = Duration::from_secs(1);
 
@@ -35,7 +35,8 @@ impl RequestReplay<'_> {
         }
         let comparator = &self.engine.context.comparator;
         let mut distance = comparator.measure_distance(&execution.round);
-        let updated = self.keys.wait_for_update(WRITER_TIMEOUT).await;
+        self.engine.wait_for_writes(self.subject, self.keys.wait_for_writers()).await;
+        let updated = self.keys.include_new_versions();
         // A hit takes another path than a miss. Repeating a request for each new value of a counter
         // would execute all requests in series.
         let differences = self.keys.list_differences(&updated, &execution.keys);
@@ -157,7 +158,7 @@ impl RequestReplay<'_> {
         if context.slots.get() == Some(SlotRange::ALL) {
             let later =
                 keys.create_view(&self.session.borrow().keys, self.subject.get_end() + call_window);
-            let later = later.wait_for_update(WRITER_TIMEOUT).await;
+            _ = tokio::time::timeout(OVERLAP_TIMEOUT, later.wait_for_writers()).await;
             if self.keys.list_differences(&later, &execution.keys).is_empty() {
                 return Ok(false);
             }
