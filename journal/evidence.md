@@ -12,8 +12,12 @@ route, noise elsewhere in the field, or a caller that preferred another executio
 - `RequestReplay::keep_difference` keeps the first execution and each one of `execute_again`. Callers still choose which execution is nearest to production, but their choice discards nothing.
 - The summary counts rare paths for each side, and the gate decides them.
 
-These executions are not kept: those on a split view or with a missing input, probes with deliberately altered inputs (cleared columns, substitutes, hidden keys, clock resets), the other form of
-a request, and a session's repeated earlier requests. A revised verdict starts with new evidence, and `decide_request` keeps a first verdict with a wrong response or a wrong value in a call.
+The serving pair's execution is the only one that no other can repeat. So it is kept also when it was mixed with another request's late work, and every revision of the verdict inherits it. The
+effects on a table or destination that has late work are removed from it first, since one side may not have had them yet. Before that, a revision lost a wrong row that came from the candidate's memory
+(`background/revised_verdict_erases_wrong_row.py`).
+
+An execution on a split view is kept if the sides' statements have equal positions. These are not kept, because their sides lack equal inputs or have inputs that production never had: any other split view,
+an execution with a missing input, and probes with cleared columns, substitutes, hidden keys, clock resets or a forged token. A session's repeated earlier requests have verdicts of their own.
 
 ## Options
 

@@ -6,5 +6,7 @@
   compared in whole seconds.
 - **Fix:** `ClockSpan` allows the longer side's virtual duration and one unit of the field, and for a response only the
   longer latency. A unit of a minute counts only if a minute may have ended during the request. `clock_tolerance` remains for
-  rounds in real time, for a window that was extended for a job, and for the effects of jobs.
+  rounds in real time, and for the effects of jobs and starts.
+- **Second fix:** An extended window has its whole length as its duration, and two rounds of a random path have the longer one's plus production's latency.
+- **What remains:** A job's time can come from its previous run or from its process's start, and each execution sets the wall clock anew. No duration bounds that difference.
 - **Test:** `crates/diff/tests/comparison/times.rs`, and `tests/cases/engine/extra_wait_hides_wrong_expiry.py`

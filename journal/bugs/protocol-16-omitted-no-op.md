@@ -7,4 +7,6 @@
   a worker's polls.
 - **Fix:** Such a command is an effect of its own, unless a `SET` has replaced the value anyway. As a part of the key's
   change, a poller's clean-up would have been mixed with the request's write. Only a trim that equals a pop counts as a poll.
-- **Test:** `tests/cases/protocols/redis_omitted_delete_before_write_matches.py`
+- **Second fix:** The trim of an `XADD` is taken from `MONITOR` as an `XTRIM`, since the server replicates the length that an approximate one has left. `EXPIRE`, `PERSIST` and `SET XX` count
+  only if the copy lacked the key. On a key that it has, `INCR` with `EXPIRE NX` must still equal `INCR` with an `EXPIRE` on the first use.
+- **Test:** `tests/cases/protocols/redis_omitted_delete_before_write_matches.py` and `tests/cases/protocols/redis_omitted_no_op_matches.py`

@@ -1,4 +1,4 @@
-# Wrong Kafka messages match if the sink's metadata makes the client drop them (RELAY-7, open)
+# Wrong Kafka messages match if the sink's metadata makes the client drop them (RELAY-7)
 
 **Found by** an independent tester (a model).
 
@@ -13,6 +13,9 @@ of 24, against 24 mismatches with one partition. The producer had no sticky part
 **Rejected.** Refusing a request for all topics, or failing the gate for a sink without messages, would fail correct services whose
 clients list topics as they connect, or only consume.
 
-**What a fix needs.** Production's topics and partition counts, from a new setting or from its metadata.
+**Fix.** `source_url` or `topics` gives the sink production's topics and partition counts.
 
-**Test.** `stores/kafka_unlisted_topic_matches.py`, which is expected to fail.
+**Limit.** Without both, no run decides it. A service that lists all topics and publishes only if `orders` is among them sends the sink the same bytes as one that lists them and never publishes, and
+the sink cannot guess the name. A named partition could be found by offering 255, which hides a wrong order, as above. The report therefore lists such a sink under Untested.
+
+**Test.** `stores/kafka_unlisted_topic_matches.py`, and `stores/kafka_unknown_partition_matches.py` for the limit.

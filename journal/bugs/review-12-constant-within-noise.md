@@ -14,8 +14,8 @@
   Skipping the bytes of rounds with a running clock left those of one exact round standing for 28 rounds.
 - **Cost:** A request that is executed again needs at least two rounds if its noise has a constant part, is a choice or
   is an order. A value that each process draws once costs 14 rounds and a restart, once for each field.
-- **Remains:** The concurrent replay suspects a response or call only for a byte that has never varied. Rows, orders
-  and constants between parts of varying length depend on verification (M5).
+- **Second fix:** Parts of varying length on both sides shift every index of a constant. A run of 4 bytes that only one side has is now such a way too, wherever it is.
+- **Remains:** Such a constant matches if it has fewer than 4 bytes, is in a term above 256 bytes, or first differs after the field's first 1,024 draws, when one round suffices.
   Once a field
   has a part that each process draws, only those of its first and last
   128 bytes that have never varied are checked.

@@ -7,8 +7,8 @@
 use core::ptr::{from_mut, slice_from_raw_parts_mut};
 
 use crate::advisory_locks::{self, Operation};
-use crate::support::{Call, to_str};
-use crate::{clock, connection, libc, notifications, pg, sequences};
+use crate::support::{Call, ProcessCell, to_str};
+use crate::{clock, connection, libc, notifications, pg, replica, sequences};
 
 /// `$original` evaluates `$body` with the call's arguments. If that also takes the branch's memory, it does so only
 /// in a branch.
@@ -27,6 +27,19 @@ macro_rules! replace {
         find_entries(stringify!($original))
             .for_each(|entry| (*entry).func = Some(call_replacement));
     }};
+}
+
+/// Each of the functions `$symbol` first evaluates `$check`, whose value replaces its result unless that is `None`.
+macro_rules! intercept {
+    ([$($symbol:ident),*], $check:expr) => {$({
+        static ORIGINAL: ProcessCell<pg::PGFunction> = ProcessCell::new(None);
+        unsafe extern "C" fn call_replacement(call: Call) -> pg::Datum {
+            let check: fn(Call) -> Option<pg::Datum> = $check;
+            check(call).unwrap_or_else(|| ORIGINAL.get().expect("it has been replaced")(call))
+        }
+        ORIGINAL.set(find_entries(stringify!($symbol)).next().and_then(|entry| (*entry).func));
+        find_entries(stringify!($symbol)).for_each(|entry| (*entry).func = Some(call_replacement));
+    })*};
 }
 
 /// The parser converts literals such as `'now'` and `'today'` before any hook runs.
@@ -100,5 +113,25 @@ pub unsafe fn initialize() {
         Unlock, pg::ShareLock:
             pg::pg_advisory_unlock_shared_int8, pg::pg_advisory_unlock_shared_int4;
     }
+    intercept!([pg_current_xact_id], |_| {
+        replica::refuse_command("pg_current_xact_id()");
+        None
+    });
+    intercept!(
+        [
+            pg_current_wal_flush_lsn,
+            pg_current_wal_insert_lsn,
+            pg_current_wal_lsn,
+            pg_walfile_name,
+            pg_walfile_name_offset
+        ],
+        |_| {
+            replica::refuse_wal_function();
+            None
+        }
+    );
+    intercept!([show_config_by_name, show_config_by_name_missing_ok], |call| replica::get_setting(
+        call
+    ));
     set_table_protection(libc::PROT_READ);
 }

@@ -12,6 +12,7 @@ type SqlState = &'static [u8; 5];
 pub const FEATURE_NOT_SUPPORTED: SqlState = b"0A000";
 pub const READ_ONLY_SQL_TRANSACTION: SqlState = b"25006";
 pub const SERIALIZATION_FAILURE: SqlState = b"40001";
+pub const OBJECT_NOT_IN_PREREQUISITE_STATE: SqlState = b"55000";
 pub const LOCK_NOT_AVAILABLE: SqlState = b"55P03";
 
 /// Formatted text, truncated at a character boundary.

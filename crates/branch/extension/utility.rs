@@ -25,8 +25,8 @@ pub unsafe fn run_statement(statement: *mut pg::Node, execute: impl FnOnce()) {
         pg::T_TransactionStmt | pg::T_VariableSetStmt => {
             return replica::set_transaction_mode(execute);
         }
-        pg::T_VariableShowStmt
-        | pg::T_ConstraintsSetStmt
+        pg::T_VariableShowStmt => return replica::show_setting(statement, execute),
+        pg::T_ConstraintsSetStmt
         | pg::T_PrepareStmt
         | pg::T_ExecuteStmt
         | pg::T_DeallocateStmt

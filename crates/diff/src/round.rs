@@ -203,6 +203,14 @@ impl Round {
         self.get_span_tolerance(duration)
     }
 
+    /// Returns the tolerance for a time of this round and one of `other`, whose starts are at most `offset` apart.
+    fn get_common_tolerance(&self, other: &Self, offset: Duration) -> TimeTolerance {
+        let durations = self.virtual_duration.zip(other.virtual_duration);
+        durations.map_or(TimeTolerance::Everywhere, |(own, other)| {
+            self.get_span_tolerance(own.max(other) + offset)
+        })
+    }
+
     fn get_span_tolerance(&self, duration: Duration) -> TimeTolerance {
         let clock_skew = self.identifiers.clock_skew;
         // A round starts while production's request was in flight.
@@ -267,11 +275,7 @@ impl Round {
 
     /// Returns where the candidate differs from the control of the round `other`, which has equal inputs, except by noise.
     pub(crate) fn compare_across(&self, scope: &Scope, other: &Self) -> Vec<Deviation> {
-        let longer = if self.virtual_duration >= other.virtual_duration { self } else { other };
-        let tolerance = match self.virtual_duration.and(other.virtual_duration) {
-            Some(_) => longer.get_span_tolerance(longer.virtual_duration.unwrap_or_default()),
-            None => TimeTolerance::Everywhere,
-        };
+        let tolerance = self.get_common_tolerance(other, Duration::ZERO);
         let mut findings = self.compare_with_control(scope, other, [tolerance; 2]);
         scope.remove_side_noise(&mut findings, Inputs::Equal, None, ReuseCheck::Skipped);
         findings.deviations
@@ -318,7 +322,7 @@ impl Round {
     /// Whether the candidate wrote the rows and the stores as the control did in the round `other`.
     pub(crate) fn has_rows_of(&self, scope: &Scope, other: &Self) -> bool {
         let mut pair = self.create_pair(scope, Relation::Sides);
-        pair.time_tolerance = TimeTolerance::Everywhere;
+        pair.time_tolerance = self.get_common_tolerance(other, self.production.capture.latency);
         pair.compare_rows(other.control.list_rows(), self.candidate.list_rows());
         pair.compare_writes(&other.control.effects, &self.candidate.effects);
         scope.remove_side_noise(&mut pair.findings, Inputs::Different, None, ReuseCheck::Skipped);

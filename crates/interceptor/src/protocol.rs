@@ -43,8 +43,10 @@ pub struct Email {
     pub recipients: Vec<String>,
     /// Whether the connection had TLS.
     pub is_encrypted: bool,
-    /// Whether the client completed `AUTH`.
-    pub is_authenticated: bool,
+    /// A hash of the user and the secret, if the client completed `AUTH`. The mechanism does not change it.
+    pub credential_hash: Option<u64>,
+    /// The parameters of `MAIL` as `NAME=VALUE`, and those of `RCPT` after their address. Those of the encoding are omitted.
+    pub parameters: Vec<String>,
     /// The headers and the body.
     pub content: Bytes,
 }

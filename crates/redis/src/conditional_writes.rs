@@ -13,10 +13,10 @@ use crate::{Command, WriteOutcome};
 /// These are replicated under their own names, and compared by what they would do to their keys.
 const MODELED_NAMES: &str = "del hdel linsert lpushx lrem lset ltrim persist pexpireat rpushx set smove \
     srem unlink xdel xtrim zadd zrem zremrangebylex zremrangebyrank zremrangebyscore";
-/// These change nothing only if the copy has their data already.
-const INSERT_NAMES: &str = "geoadd hsetnx msetnx pfadd sadd setbit setnx";
+/// These change nothing only if the copy has their data already. `XAUTOCLAIM` fails on a missing key.
+const INSERT_NAMES: &str = "geoadd hsetnx msetnx pfadd sadd setbit setnx xautoclaim";
 /// Idle workers poll their queues with these, and no trim has the same effect.
-const POP_NAMES: &str = "lmove lmpop rpoplpush spop xautoclaim zmpop";
+const POLL_NAMES: &str = "lmove rpoplpush spop";
 
 fn contains_name(names: &str, name: &str) -> bool {
     names.split(' ').any(|known| known == name)
@@ -27,9 +27,46 @@ impl Command {
     pub fn is_unmodeled_no_op(&self) -> bool {
         self.outcome == Some(WriteOutcome::NoOp) && !contains_name(MODELED_NAMES, &self.name)
     }
+
+    /// Whether it is such a command, and an idle worker may repeat it any number of times.
+    pub fn is_empty_poll(&self) -> bool {
+        self.outcome == Some(WriteOutcome::NoOp) && contains_name(POLL_NAMES, &self.name)
+    }
 }
 
-/// Returns the write command `name`, unless it is known not to depend on data that the copy lacks. A
+fn build_command(name: &str, arguments: impl Iterator<Item = Bytes>) -> Command {
+    Command { name: name.into(), arguments: arguments.collect(), ..Command::default() }
+}
+
+/// Returns the `XTRIM` that is, or is a part of, the command `name`, in one spelling. The `arguments` are quoted.
+pub(crate) fn parse_trim(name: &str, arguments: &[&str]) -> Option<Command> {
+    let (key, options) = arguments.split_first().filter(|_| matches!(name, "xadd" | "xtrim"))?;
+    let is_strategy = |option: &str| is_option(option, "maxlen") || is_option(option, "minid");
+    // An entry's ID ends the options.
+    let mut options = options.iter().skip_while(|option| {
+        !is_strategy(option) && option.trim_matches('"').starts_with(char::is_alphabetic)
+    });
+    let strategy = options.next().filter(|option| is_strategy(option))?;
+    let threshold = options.find(|option| !is_option(option, "=") && !is_option(option, "~"))?;
+    let strategy = unquote_argument(&strategy.to_ascii_uppercase());
+    Some(build_command(
+        "xtrim",
+        [unquote_argument(key), strategy, unquote_argument(threshold)].into_iter(),
+    ))
+}
+
+/// Returns the pop that `LMPOP` or `ZMPOP` tries first. Its `arguments` are quoted.
+fn convert_multiple_pop(arguments: &[&str]) -> Option<Command> {
+    let key_count: usize = arguments.first()?.trim_matches('"').parse().ok()?;
+    let (key, options) = (arguments.get(1)?, arguments.get(key_count.checked_add(1)?..)?);
+    let names = [("left", "lpop"), ("right", "rpop"), ("min", "zpopmin"), ("max", "zpopmax")];
+    let end = options.first()?;
+    let (_, name) = names.into_iter().find(|(option, _)| is_option(end, option))?;
+    let count = options.get(2).unwrap_or(&"\"1\"");
+    Some(build_command(name, [key, count].into_iter().map(|it| unquote_argument(it))))
+}
+
+/// Returns the write command `name`, unless it is a [`parse_trim`], or does not depend on data that the copy lacks. A
 /// modeled one has the form in which the server replicates it. The `arguments` are quoted.
 pub(crate) fn parse_conditional_write(
     name: &str,
@@ -47,7 +84,9 @@ pub(crate) fn parse_conditional_write(
         "getex" | "hgetex" => expiry.is_none() && !has_option(1, 1, "persist"),
         "set" => has_option(2, usize::MAX, "nx") || !arguments.iter().skip(2).any(is_set_condition),
         "zadd" => !has_option(1, 4, "xx"),
-        _ => contains_name(INSERT_NAMES, name) || contains_name(POP_NAMES, name),
+        "lmpop" | "zmpop" => return convert_multiple_pop(arguments),
+        "xtrim" => true,
+        _ => contains_name(INSERT_NAMES, name),
     };
     if is_exempt {
         return None;

@@ -14,7 +14,7 @@ use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::net::UnixStream;
 
 use crate::command_table::CommandTable;
-use crate::conditional_writes::parse_conditional_write;
+use crate::conditional_writes::{parse_conditional_write, parse_trim};
 use crate::stream::{BARRIER_MARKER, send_command, to_stream_error};
 use crate::{BlockedClients, Command, Key, Result};
 
@@ -118,8 +118,12 @@ impl Activity {
             self.expiries.entry((database_index, unquote_argument(key))).or_default().push(expiry);
         }
         table.is_write(&name, key.trim_matches('"')).then_some(())?;
-        let command = parse_conditional_write(&name, &arguments, expiry, now_ms)?;
-        self.conditional_writes.push(Command { database_index, ..command });
+        let commands = [
+            parse_conditional_write(&name, &arguments, expiry, now_ms),
+            parse_trim(&name, &arguments),
+        ];
+        let commands = commands.into_iter().flatten();
+        self.conditional_writes.extend(commands.map(|it| Command { database_index, ..it }));
         Some(())
     }
 
@@ -234,9 +238,22 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "RELAY-2")]
     fn a_move_from_a_missing_key_is_a_write() {
-        assert_eq!(count_conditional_writes(r#""RPOPLPUSH" "queue" "active""#), 1, "RELAY-2");
+        assert_eq!(count_conditional_writes(r#""RPOPLPUSH" "queue" "active""#), 1);
+    }
+
+    #[test]
+    fn the_trim_of_an_added_entry_equals_a_separate_one() {
+        let expected = parse_trim("xtrim", &[r#""events""#, r#""MAXLEN""#, r#""5""#]);
+        assert!(expected.is_some());
+        for (arguments, is_equal) in [
+            (r#""events" "NOMKSTREAM" "maxlen" "~" "5" "*" "a" "b""#, true),
+            (r#""events" "MAXLEN" "=" "6" "*" "a" "b""#, false),
+            (r#""events" "*" "maxlen" "5""#, false),
+        ] {
+            let trim = parse_trim("xadd", &Vec::from_iter(arguments.split(' ')));
+            assert_eq!(trim == expected, is_equal, "{arguments}");
+        }
     }
 
     proptest! {

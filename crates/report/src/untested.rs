@@ -39,6 +39,14 @@ pub(crate) fn list_untested(
     } else if spec.database.is_none() {
         untested.push("The run has no database, so rows were not compared.".into());
     }
+    if let Some(addresses @ [_, _, ..]) = spec.database.as_ref().map(|it| &it.addresses[..]) {
+        let list = addresses.join(", ");
+        untested.push(format!("Each of {list} accepted writes, so a write to one that is a replica in production would have matched."));
+    }
+    let sinks = spec.egress.kafka_clusters.iter().filter(|(_, sink)| sink.topics.is_empty());
+    untested.extend(sinks.map(|(name, _)| {
+        format!("The Kafka sink {name} knows no topic of production, so a message that a client dropped for its topic or partition was not compared.")
+    }));
     let lost_call_count = results.dropped_call_count;
     if lost_call_count > 0 {
         untested.push(format!("{lost_call_count} of production's outbound calls were dropped."));

@@ -25,6 +25,9 @@ EXPECTED_DIFFERENCES = {
     "attachment": ["attachments[].content.total changed"],
     "blind_copy": ["recipients[] extra"],
     "plaintext": ["login changed", "transport changed"],
+    "mechanism": [],
+    "password": ["login changed"],
+    "notification": ["parameters[] extra"],
     "omitted": ["missing"],
     "repeated": ["extra"],
 }
@@ -61,7 +64,10 @@ def connect_to_server(route, fault):
     else:
         client = smtplib.SMTP("mail.test", 587)
         client.starttls(context=ssl.create_default_context())
-    client.login("shop", "any")
+    if fault == "mechanism":
+        client.ehlo()
+        client.esmtp_features["auth"] = "LOGIN"
+    client.login("shop", "wrong" if fault == "password" else "any")
     return client
 
 
@@ -71,7 +77,8 @@ def send_receipt(route):
         fault = route if version == "v2" else None
         with connect_to_server(route, fault) as client:
             for _ in range({"omitted": 0, "repeated": 2}.get(fault, 1)):
-                client.send_message(build_message(fault))
+                options = ["NOTIFY=NEVER"] if fault == "notification" else []
+                client.send_message(build_message(fault), rcpt_options=options)
     return {}
 
 

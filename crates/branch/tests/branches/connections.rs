@@ -199,7 +199,16 @@ async fn a_replica_connection_reads_the_branch_and_cannot_write() {
         execute(&service, "DELETE FROM items WHERE id = 1").await;
         assert_eq!(execute(&replica, "SELECT id, pg_is_in_recovery() FROM items").await, "2,t");
         assert_eq!(execute(&replica, "SHOW transaction_read_only").await, "on");
+        for (client, expected) in [(&replica, "on"), (&service, "off")] {
+            for query in ["SHOW in_hot_standby", "SELECT current_setting('in_hot_standby')"] {
+                assert_eq!(execute(client, query).await, expected, "{query}");
+            }
+            let query = "SELECT CASE WHEN pg_is_in_recovery() THEN 'on' WHEN pg_current_wal_lsn() > '0/0' THEN 'off' END";
+            assert_eq!(execute(client, query).await, expected);
+        }
         for (statement, expected) in [
+            ("SELECT txid_current()", "ERROR 25006"),
+            ("SELECT pg_current_wal_lsn()", "ERROR 55000"),
             ("DELETE FROM items", "ERROR 25006"),
             ("SELECT pg_notify('items', '')", "ERROR 25006"),
             ("NOTIFY items", "ERROR 25006"),

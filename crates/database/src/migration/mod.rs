@@ -7,7 +7,7 @@
 mod catalog;
 mod sequences;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 
 use futures::TryStreamExt;
@@ -27,7 +27,9 @@ const READ_CHANGES: &str = "
     SELECT CASE getdatabaseencoding() WHEN 'SQL_ASCII' THEN data
            ELSE convert(data, getdatabaseencoding(), 'UTF8') END
     FROM pg_logical_slot_get_binary_changes('shadowtee_migration_' || pg_backend_pid(), NULL, NULL)
-    WHERE substring(data FOR 6) = 'table '";
+    WHERE substring(data FOR 6) = 'table '
+       OR substring(data FOR 50) = 'message: transactional: 1 prefix: shadowtee_table,'";
+const DROP_TRIGGER: &str = "DROP FUNCTION pg_catalog.shadowtee_report_table_changes() CASCADE";
 const DROP_SLOT: &str =
     "SELECT pg_drop_replication_slot('shadowtee_migration_' || pg_backend_pid())";
 /// A query of a table also returns the rows of those that inherit from it, as partitions do.
@@ -115,6 +117,15 @@ impl MigrationObserver {
     }
 }
 
+/// What a migration's WAL shows.
+#[derive(Default)]
+struct LoggedChanges {
+    /// The number of row changes by schema and table.
+    row_counts: BTreeMap<(String, String), u64>,
+    /// What `watch_tables.sql` has reported, such as `replica identity of table orders`.
+    table_properties: BTreeSet<String>,
+}
+
 struct DatabaseObserver {
     /// The configured name of the database.
     name: Option<String>,
@@ -129,6 +140,8 @@ impl DatabaseObserver {
         // The catalog query is too complex for its compilation to pay off.
         let settings = "SET jit = off; SET idle_session_timeout = 0";
         client.batch_execute(settings).await.describe_sql("configure the migration's observer")?;
+        let result = client.batch_execute(include_str!("watch_tables.sql")).await;
+        result.describe_sql("create the migration's event trigger")?;
         client.batch_execute(CREATE_SLOT).await.describe_sql("create the migration's slot")?;
         let name = database.name.map(String::from);
         let sequences = read_positions(&client).await.describe_sql("read the sequences")?;
@@ -138,8 +151,18 @@ impl DatabaseObserver {
     async fn list_effects(&self) -> Result<Vec<MigrationEffect>> {
         let catalog = Catalog::read(&self.client).await?;
         let mut effects = self.catalog.list_changes(&catalog);
+        self.client
+            .batch_execute(DROP_TRIGGER)
+            .await
+            .describe_sql("drop the migration's event trigger")?;
+        let changes = self.read_changes().await?;
+        for property in changes.table_properties {
+            if property.split_once(" of ").is_some_and(|(_, table)| self.catalog.contains(table)) {
+                effects.push(MigrationEffect::SchemaChange(format!("changed the {property}")));
+            }
+        }
         let mut row_counts = BTreeMap::<_, u64>::new();
-        for (name, row_count) in self.count_row_changes().await? {
+        for (name, row_count) in changes.row_counts {
             *row_counts.entry(self.find_partition_root(name).await?).or_default() += row_count;
         }
         for ((schema, name), row_count) in row_counts {
@@ -163,23 +186,27 @@ impl DatabaseObserver {
         Ok(effects)
     }
 
-    /// Returns the number of row changes by schema and table.
-    async fn count_row_changes(&self) -> Result<BTreeMap<(String, String), u64>> {
+    async fn read_changes(&self) -> Result<LoggedChanges> {
         let action = "decode the migration's changes";
         self.client.batch_execute(FLUSH_WAL).await.describe_sql(action)?;
         let rows = self.client.query_raw(READ_CHANGES, [0; 0]).await.describe_sql(action)?;
-        let (mut rows, mut row_counts) = (pin!(rows), BTreeMap::new());
+        let (mut rows, mut changes) = (pin!(rows), LoggedChanges::default());
         while let Some(row) = rows.try_next().await.describe_sql(action)? {
+            let line = escape_invalid_utf8(row.get(0));
+            if let Some((_, content)) =
+                line.strip_prefix("message: ").and_then(|it| it.split_once("content:"))
+            {
+                changes.table_properties.insert(content.into());
             // The catalog shows a truncation.
-            if let Message::Row(change) = parse_message(&escape_invalid_utf8(row.get(0)))?
+            } else if let Message::Row(change) = parse_message(&line)?
                 && !is_redundant_update(&change)
             {
                 let TableName { schema, name } = change.table;
-                *row_counts.entry((schema.into(), name.into())).or_default() += 1;
+                *changes.row_counts.entry((schema.into(), name.into())).or_default() += 1;
             }
         }
         self.client.batch_execute(DROP_SLOT).await.describe_sql(action)?;
-        Ok(row_counts)
+        Ok(changes)
     }
 
     /// Returns the schema and name of the topmost table that `table` inherits from, or of itself.

@@ -32,6 +32,9 @@ const MAX_INPUT_ROUND_COUNT: usize = 32;
 const MAX_QUANTITY: f64 = 1e12;
 /// Two random values rarely have this many equal characters in a row.
 const MIN_SHARED_RUN_LENGTH: usize = 6;
+/// A constant of this many bytes is found wherever it is in a term of at most `MAX_SEARCHED_LENGTH`.
+const RUN_LENGTH: usize = 4;
+const MAX_SEARCHED_LENGTH: usize = 256;
 
 /// A difference between the sides that was accepted as noise.
 #[derive(Clone, Debug)]
@@ -84,6 +87,8 @@ enum Feature<'a> {
     Word(&'a str, bool),
     /// An index, how it is counted, and the two sides' bytes.
     Byte((usize, Origin, (u8, u8))),
+    /// Consecutive bytes, and whether the control is the only side that has them.
+    Run(&'a [u8], bool),
     Inversion(u64),
 }
 
@@ -106,6 +111,17 @@ fn list_changed_bytes(term: &ChangedTerm) -> impl Iterator<Item = (usize, Origin
     })
 }
 
+/// Lists the runs of bytes that only one value of `term` has. Parts of varying length on both sides of a constant shift
+/// each of its indexes.
+fn list_own_runs(term: &ChangedTerm) -> Vec<Feature<'_>> {
+    if term.reference.len().max(term.actual.len()) > MAX_SEARCHED_LENGTH {
+        return Vec::new();
+    }
+    let [left, right] = [&term.reference, &term.actual]
+        .map(|it| HashSet::from_iter(it.as_bytes().windows(RUN_LENGTH)));
+    left.symmetric_difference(&right).map(|&run| Feature::Run(run, left.contains(run))).collect()
+}
+
 /// Returns the length of the reference's value with each of the two forms of `term`.
 fn measure_values(term: &ChangedTerm) -> [usize; 2] {
     [&term.reference, &term.actual].map(|text| text.len() + term.margins[0] + term.margins[1])
@@ -124,6 +140,7 @@ fn list_features(terms: &[ChangedTerm]) -> Vec<Feature<'_>> {
         }
         if !is_atomic(&term.reference) {
             features.extend(list_changed_bytes(term).map(Feature::Byte));
+            features.extend(list_own_runs(term));
         }
     }
     let surplus_words = surplus_counts.into_iter().filter(|(_, count)| *count != 0);
@@ -242,7 +259,9 @@ impl FieldProfile {
         // A term may start with a time, whose digits differ systematically while the clock runs.
         let has_exact_clock = samples.iter().any(|(round, _)| round.is_clock_exact);
         let mut features = features.into_iter().flatten();
-        if features.any(|(_, feature)| has_exact_clock || !matches!(feature, Feature::Byte(_))) {
+        if features.any(|(_, feature)| {
+            has_exact_clock || !matches!(feature, Feature::Byte(_) | Feature::Run(..))
+        }) {
             return Finding::Regression(at.kind);
         }
         self.has_process_part = true;

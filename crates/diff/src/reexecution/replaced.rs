@@ -10,7 +10,7 @@ use crate::round::{Round, RoundResult};
 use crate::scope::Scope;
 
 /// An execution of a request that may be none of its rounds, for example because it was on another state.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct ReplacedExecution {
     /// What the sides did.
     pub round: Round,

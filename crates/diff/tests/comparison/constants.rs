@@ -410,3 +410,20 @@ fn a_regression_in_a_random_choice_does_not_blame_other_requests() {
         }
     }
 }
+
+#[test]
+fn a_wrong_constant_between_parts_of_varying_length_is_found_without_sampling() {
+    let mut session = Session::new();
+    for index in 0..60 {
+        session.state = Default::default();
+        let description = session.describe_service("POST /a", |execution| {
+            let [first, last] = [0, 1].map(|part_index| {
+                let random = execution.random.fork(part_index);
+                random.draw_text(HEX, 16 + random.fork(2).draw_below(8) as u64)
+            });
+            let amount = if index < 50 { 1000 } else { execution.select(1000, 1003) };
+            respond_with_text("text", &format!("{first}{amount}{last}"))
+        });
+        assert!(index < 50 || description != "match", "request {index}");
+    }
+}

@@ -54,3 +54,18 @@ fn production_may_have_another_utc_offset_than_both_sides() {
     let [local, utc] = [r#""2027-03-05T19:40:00+01:00""#, r#""2027-03-05T18:40:00+00:00""#];
     assert_field("at", [local, utc, utc], "match");
 }
+
+#[test]
+fn a_time_in_a_row_is_exact_although_the_sides_take_a_random_path_in_different_rounds() {
+    for (seconds, is_match) in [("00", true), ("40", false)] {
+        let mut session = Session::new();
+        for _ in 0..20 {
+            let description = session.describe_service("POST /a", |execution| {
+                let time = format!("2027-03-05 18:20:{}+00", execution.select("00", seconds));
+                let path = ["POST /alpha", "POST /beta"][execution.random.draw_below(2)];
+                write(&[("orders", "", &format!("id=1,due_at={time}"))]).with_call(path, "{}")
+            });
+            assert_eq!(description == "match", is_match, "{description}");
+        }
+    }
+}

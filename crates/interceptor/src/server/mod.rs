@@ -10,6 +10,7 @@ mod packet_log;
 mod request_body;
 mod response;
 mod smtp;
+mod smtp_login;
 mod stubs;
 mod tls;
 mod worker_link;

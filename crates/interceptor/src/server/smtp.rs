@@ -1,9 +1,11 @@
 //! The server side of SMTP submission (RFC 5321, 3207 and 4954). It reports each email and relays none.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use super::smtp_login::{hash_credential, list_challenges};
 use super::worker_link::{BytePermit, WorkerLink};
 use crate::protocol::ServerMessage;
 use crate::{Email, RefusalReason};
@@ -14,6 +16,8 @@ const MAX_COMMAND_BYTES: usize = 16 << 10;
 const MAX_RECIPIENT_COUNT: usize = 10_000;
 /// RFC 5321 allows 256 bytes for a path.
 const MAX_PATH_BYTES: usize = 1024;
+/// The parameters that describe how the client transmits the message.
+const TRANSPORT_PARAMETERS: [&str; 3] = ["BODY", "SIZE", "SMTPUTF8"];
 pub(super) const GREETING: &[u8] = b"220 shadowtee ESMTP\r\n";
 const OK: &str = "250 2.0.0 OK";
 const BAD_SEQUENCE: &str = "503 5.5.1 Bad sequence of commands";
@@ -33,19 +37,36 @@ pub(super) struct SmtpSession<'a, S> {
     worker: &'a WorkerLink,
     server_name: &'a str,
     is_encrypted: bool,
-    is_authenticated: bool,
+    credential_hash: Option<u64>,
     sender: Option<String>,
     recipients: Vec<String>,
+    parameters: Vec<String>,
 }
 
-/// Returns the address in `argument`, which is `KEYWORD<ADDRESS>` and optional parameters.
-fn parse_path<'a>(argument: &'a str, keyword: &str) -> Option<&'a str> {
+/// Returns the parameters in `text` in one order and spelling (RFC 3461), without the `TRANSPORT_PARAMETERS`.
+fn normalize_parameters(text: &str) -> String {
+    let parameters = text.split_ascii_whitespace().filter_map(|parameter| {
+        let (name, value) = parameter.split_once('=').unwrap_or((parameter, ""));
+        let (name, mut value) = (name.to_ascii_uppercase(), value.to_owned());
+        if matches!(&*name, "NOTIFY" | "RET") {
+            let keywords = BTreeSet::from_iter(value.split(',').map(str::to_ascii_uppercase));
+            value = Vec::from_iter(keywords).join(",");
+        }
+        (!TRANSPORT_PARAMETERS.contains(&&*name)).then(|| format!("{name}={value}"))
+    });
+    Vec::from_iter(BTreeSet::from_iter(parameters)).join(" ")
+}
+
+/// Returns the address and the parameters in `argument`, which is `KEYWORD<ADDRESS>` and optional parameters.
+fn parse_path<'a>(argument: &'a str, keyword: &str) -> Option<(&'a str, String)> {
     let (prefix, path) = argument.split_at_checked(keyword.len())?;
     let path = path.trim_start().strip_prefix('<')?;
     // A quoted local part can contain `>`, and a parameter cannot contain a quote before one.
     let quoted_length = if path.starts_with('"') { path.rfind("\"@")? } else { 0 };
     let length = quoted_length + path[quoted_length..].find('>')?;
-    (prefix.eq_ignore_ascii_case(keyword) && length <= MAX_PATH_BYTES).then(|| &path[..length])
+    let (address, parameters) = (&path[..length], &path[length + 1..]);
+    (prefix.eq_ignore_ascii_case(keyword) && length.max(parameters.len()) <= MAX_PATH_BYTES)
+        .then(|| (address, normalize_parameters(parameters)))
 }
 
 impl<'a, S: AsyncBufRead + AsyncWrite + Unpin> SmtpSession<'a, S> {
@@ -61,7 +82,8 @@ impl<'a, S: AsyncBufRead + AsyncWrite + Unpin> SmtpSession<'a, S> {
             worker,
             server_name,
             is_encrypted,
-            is_authenticated: false,
+            credential_hash: None,
+            parameters: Vec::new(),
             sender,
             recipients,
         }
@@ -152,21 +174,19 @@ impl<'a, S: AsyncBufRead + AsyncWrite + Unpin> SmtpSession<'a, S> {
     /// Accepts any credentials.
     async fn authenticate(&mut self, argument: &str) -> io::Result<&'static str> {
         let mut words = argument.split_ascii_whitespace();
-        // In Base64: `Username:`, `Password:` and `<1.1@shadowtee>`.
-        let challenges: &[&str] = match &*words.next().unwrap_or_default().to_ascii_uppercase() {
-            "PLAIN" | "XOAUTH2" | "OAUTHBEARER" => &["334 "],
-            "LOGIN" => &["334 VXNlcm5hbWU6", "334 UGFzc3dvcmQ6"],
-            "CRAM-MD5" => &["334 PDEuMUBzaGFkb3d0ZWU+"],
-            _ => return Ok("504 5.5.4 Unsupported mechanism"),
+        let mechanism = words.next().unwrap_or_default().to_ascii_uppercase();
+        let Some(challenges) = list_challenges(&mechanism) else {
+            return Ok("504 5.5.4 Unsupported mechanism");
         };
-        let has_initial_response = words.next().is_some();
-        for challenge in &challenges[has_initial_response.into()..] {
-            self.send_reply(challenge).await;
-            if self.read_line().await? == "*" {
-                return Ok("501 5.7.0 Authentication cancelled");
+        let mut responses = Vec::from_iter(words.next().map(String::from));
+        for challenge in &challenges[responses.len()..] {
+            self.send_reply(&format!("334 {challenge}")).await;
+            match self.read_line().await? {
+                response if response == "*" => return Ok("501 5.7.0 Authentication cancelled"),
+                response => responses.push(response),
             }
         }
-        self.is_authenticated = true;
+        self.credential_hash = Some(hash_credential(&mechanism, &responses));
         Ok("235 2.7.0 Authentication succeeded")
     }
 
@@ -174,16 +194,22 @@ impl<'a, S: AsyncBufRead + AsyncWrite + Unpin> SmtpSession<'a, S> {
         if self.sender.is_some() {
             return BAD_SEQUENCE;
         }
-        self.sender = parse_path(argument, "FROM:").map(Into::into);
-        if self.sender.is_some() { OK } else { BAD_ARGUMENT }
+        let Some((address, parameters)) = parse_path(argument, "FROM:") else {
+            return BAD_ARGUMENT;
+        };
+        self.sender = Some(address.into());
+        self.parameters = Vec::from_iter((!parameters.is_empty()).then_some(parameters));
+        OK
     }
 
     fn add_recipient(&mut self, argument: &str) -> &'static str {
-        match parse_path(argument, "TO:").filter(|address| !address.is_empty()) {
+        match parse_path(argument, "TO:").filter(|(address, _)| !address.is_empty()) {
             _ if self.sender.is_none() => BAD_SEQUENCE,
             _ if self.recipients.len() == MAX_RECIPIENT_COUNT => "452 4.5.3 Too many recipients",
             None => BAD_ARGUMENT,
-            Some(address) => {
+            Some((address, parameters)) => {
+                self.parameters
+                    .extend((!parameters.is_empty()).then(|| format!("{address} {parameters}")));
                 self.recipients.push(address.into());
                 OK
             }
@@ -199,7 +225,8 @@ impl<'a, S: AsyncBufRead + AsyncWrite + Unpin> SmtpSession<'a, S> {
             sender: self.sender.take().unwrap_or_default(),
             recipients: std::mem::take(&mut self.recipients),
             is_encrypted: self.is_encrypted,
-            is_authenticated: self.is_authenticated,
+            credential_hash: self.credential_hash,
+            parameters: std::mem::take(&mut self.parameters),
             content: content.into(),
         };
         self.worker.report(ServerMessage::EmailSent(email), Some(permit)).await;
@@ -261,13 +288,15 @@ mod tests {
         let long_line = "x".repeat(MAX_COMMAND_BYTES - 1);
         let (codes, emails, refusal) = run_session(&format!(
             "ehlo a\r\nAUTH LOGIN\r\ndQ==\r\ncA==\r\nMAIL FROM:<x@a.test>\r\nRSET\r\n\
-             mail from: <> SIZE=9\r\nRCPT TO:<\"b>c\"@b.test> NOTIFY=NEVER\r\nDATA\r\n\
+             mail from: <> SIZE=9 ret=hdrs\r\nRCPT TO:<\"b>c\"@b.test> NOTIFY=success,DELAY\r\nDATA\r\n\
              ..a\r\n{long_line}x.\r\n{long_line}\r\n.\r\nQUIT\r\n"
         ))
         .await;
         assert_eq!((&*codes, refusal), ("250 334 334 235 250 250 250 250 354 250 221", None));
         let [email] = &emails[..] else { panic!("{} emails", emails.len()) };
-        assert_eq!((&*email.sender, email.is_authenticated), ("", true));
+        let expected_hash = hash_credential("PLAIN", &["AHUAcA==".into()]);
+        assert_eq!((&*email.sender, email.credential_hash), ("", Some(expected_hash)));
+        assert_eq!(email.parameters, ["RET=HDRS", "\"b>c\"@b.test NOTIFY=DELAY,SUCCESS"]);
         assert_eq!(email.recipients, ["\"b>c\"@b.test"]);
         assert!(email.content == format!(".a\r\n{long_line}x.\r\n{long_line}\r\n"));
     }

@@ -117,11 +117,16 @@ pub(super) fn build_email_write(mut email: Email) -> StoreWrite {
     email.recipients.sort();
     let order_group = xxh3_64(email.recipients.join("\n").as_bytes());
     let recipients = email.recipients.into_iter().map(build_text);
+    email.parameters.sort();
+    let parameters = email.parameters.into_iter().map(build_text);
+    let login =
+        email.credential_hash.map_or("anonymous".into(), |hash| format!("user {hash:016x}"));
     parts.extend([
+        ("parameters".into(), WriteValue::List(parameters.collect())),
         ("sender".into(), build_text(email.sender)),
         ("recipients".into(), WriteValue::List(recipients.collect())),
         ("transport".into(), build_text(if email.is_encrypted { "tls" } else { "plaintext" })),
-        ("login".into(), build_text(if email.is_authenticated { "user" } else { "anonymous" })),
+        ("login".into(), build_text(login)),
     ]);
     StoreWrite {
         source: email.server_name,

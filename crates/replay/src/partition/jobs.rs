@@ -192,7 +192,7 @@ impl Partition {
         if is_read && !has_states && !writes.is_empty() {
             let result =
                 engine.replay_request((subject, session), request.continuity, None).await?;
-            if !result.as_ref().is_ok_and(|compared| compared.is_inconclusive()) {
+            if !result.as_ref().is_ok_and(|compared| compared.may_be_replaced()) {
                 return Ok(result);
             }
         }

@@ -1,7 +1,7 @@
 //! What becomes of one inbound capture.
 
 use shadowtee_capture::DropReason;
-use shadowtee_verdict::{Comparison, RunSummary, Side, VerdictKind};
+use shadowtee_verdict::{Comparison, InconclusiveReason, RunSummary, Side, VerdictKind};
 
 /// Estimates of the memory of a short string in a list, and of a request's evidence.
 const ITEM_SIZE: usize = 80;
@@ -35,8 +35,9 @@ pub(crate) struct ComparedRequest {
 }
 
 impl ComparedRequest {
-    pub fn is_inconclusive(&self) -> bool {
-        matches!(self.comparison.verdict.kind, VerdictKind::Inconclusive(_))
+    /// Whether it is inconclusive, and has no unexplained difference that another verdict would discard.
+    pub fn may_be_replaced(&self) -> bool {
+        matches!(self.comparison.verdict.kind, VerdictKind::Inconclusive(reason) if reason != InconclusiveReason::NotReproduced)
     }
 
     pub fn add_to_summary(&self, summary: &mut RunSummary) {

@@ -192,6 +192,8 @@ async fn each_destructive_change_of_a_rare_object_is_listed() {
     let migration = "
         SET search_path = public;
         ALTER TABLE orders ALTER id SET GENERATED ALWAYS;
+        ALTER TABLE prices REPLICA IDENTITY NOTHING;
+        CREATE TABLE coupons (id int); ALTER TABLE coupons REPLICA IDENTITY NOTHING;
         ALTER TEXT SEARCH CONFIGURATION shop DROP MAPPING FOR asciiword;
         DROP OPERATOR === (int, int); DROP CAST (text AS int); DROP COLLATION bytewise;
         ALTER TABLE bookings ADD seats int4range,
@@ -213,6 +215,7 @@ async fn each_destructive_change_of_a_rare_object_is_listed() {
             "! changed column orders.id from integer NOT NULL IDENTITY to integer NOT NULL ALWAYS IDENTITY",
             "! changed text search configuration public.shop",
             "! added constraint overlap on table bookings",
+            "! changed the replica identity of table prices",
             "! 1 rows of prices",
         ]
     );

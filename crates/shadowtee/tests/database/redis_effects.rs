@@ -163,7 +163,17 @@ async fn an_execution_reports_its_net_changes_which_an_undo_reverts() {
             (&["LTRIM missing 0 9"], "missing: arguments=[0 9] type=none"),
             (&["LREM list 0 z"], "list: removed=[z]"),
             (&["LREM list 0 c", "RPUSH list c;LREM list 0 c"], "list: removed=[c]"),
-            (&["EXPIRE text 5 NX", "PERSIST hash", "SPOP missing"], ""),
+            (&["EXPIRE text 5 NX", "PERSIST hash"], ""),
+            (&["SPOP missing", "SPOP missing;SPOP missing"], "cache spop missing: command=spop"),
+            (
+                &["LPOP missing", "LMPOP 2 missing other LEFT"],
+                "missing: arguments=[1 -1] type=none",
+            ),
+            (&["LPOP list", "LMPOP 1 list LEFT"], "list: removed=[a] removed_at_head=1"),
+            (
+                &["XADD stream MAXLEN ~ 9 2-0 x b", "XTRIM stream MAXLEN 9;XADD stream 2-0 x b"],
+                "cache xtrim stream: command=xtrim arguments=[MAXLEN 9]; stream: added=[{id=2-0 fields={x=b}}]",
+            ),
             (
                 &["LTRIM list 0 9", "LTRIM list 0 9;LTRIM list 0 9"],
                 "cache ltrim list: command=ltrim arguments=[0 9]",

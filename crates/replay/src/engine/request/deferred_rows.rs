@@ -9,6 +9,7 @@ use shadowtee_capture::{RowChange, RowOperation};
 use shadowtee_diff::{Effect, EffectSelection, Reexecution, Round, is_safe_method};
 use shadowtee_verdict::InconclusiveReason;
 
+use super::evidence::DifferingExecution;
 use super::late_rows::Fields;
 use super::late_writes::{LateShapes, Revision};
 use super::repetition::Rating;
@@ -64,6 +65,7 @@ pub(super) struct DeferredCheck {
     discontinuity: Option<InconclusiveReason>,
     /// Whether the check has added differences, which the other partitions get only with the verdict's attachment.
     has_further_differences: bool,
+    serving_differences: Vec<DifferingExecution>,
     /// Present if other rows have changed the fields in which the sides differ.
     pub revised_rounds: Option<Reexecution>,
 }
@@ -218,6 +220,7 @@ impl<'a> RequestReplay<'a> {
             late_shapes: best.execution.list_late_shapes(),
             discontinuity,
             has_further_differences: false,
+            serving_differences: self.list_serving_differences(),
             revised_rounds: None,
         }))
     }
@@ -319,6 +322,7 @@ impl Engine {
             (check.added_value_hash, check.has_further_differences) = (added_value_hash, true);
         }
         if has_other_fields {
+            replay.differing_executions.borrow_mut().extend(check.serving_differences.clone());
             let search = replay.create_search();
             let execution =
                 replay.execute_again(search.first_view(), 0, AllowedHistory::Any).await?;

@@ -1,6 +1,10 @@
 //! Keeps each execution of a request whose sides differ, so that choosing another one discards no difference.
 
-use shadowtee_diff::{Caveat, Reexecution, ReplacedExecution, SessionIdentifiers};
+use foldhash::HashSet;
+use shadowtee_diff::{
+    Caveat, Effect, Reexecution, ReplacedExecution, Round, SessionIdentifiers, format_table_name,
+};
+use shadowtee_verdict::Side;
 
 use super::session_rows::LoadedRows;
 use super::{Outcome, RequestReplay};
@@ -13,8 +17,10 @@ use crate::engine::search::View;
 use crate::engine::window::WindowPlan;
 use crate::profile::attribute_to;
 use crate::request::PreparedRequest;
+use crate::routes::list_targets;
 
 /// What an execution gets from its [`RequestReplay`], beside its view.
+#[derive(Clone)]
 struct Inputs {
     identifiers: SessionIdentifiers,
     value_source: ValueSource,
@@ -26,6 +32,7 @@ struct Inputs {
 }
 
 /// An execution whose sides differ.
+#[derive(Clone)]
 pub(super) struct DifferingExecution {
     execution: ReplacedExecution,
     view: View,
@@ -34,14 +41,57 @@ pub(super) struct DifferingExecution {
     fields: super::late_rows::Fields,
 }
 
+/// Removes the effects of `round` whose targets have late effects in `whole`, which is an execution of its request with a
+/// whole window. One side of `round` may not have had those yet.
+pub(super) fn remove_unfinished_effects(round: &mut Round, whole: &Execution) {
+    let mut targets = HashSet::default();
+    for &side in Side::ALL {
+        let [effects, whole_effects] =
+            [&*round, &whole.round].map(|it| &it.get_observation(side).effects);
+        let [count, whole_count] =
+            [effects, whole_effects].map(|it| it.iter().filter_map(Effect::as_call).count());
+        let late_effects = whole_effects.iter().enumerate().filter(|&(index, effect)| {
+            whole.is_late_effect(side, index) || effect.as_call().is_some() && count != whole_count
+        });
+        targets.extend(late_effects.flat_map(|it| list_targets(it.1)));
+    }
+    for side in [&mut round.candidate, &mut round.control] {
+        side.effects.retain_mut(|effect| match effect {
+            Effect::Transaction(rows) => {
+                rows.retain(|row| !targets.contains(&*format_table_name(&row.table)));
+                !rows.is_empty()
+            }
+            effect => !list_targets(effect).iter().any(|target| targets.contains(target)),
+        });
+    }
+}
+
+impl DifferingExecution {
+    /// Returns it without the effects that are incomplete, if its request has those of `whole` too.
+    pub(super) fn without_unfinished_effects(mut self, whole: &Execution) -> Self {
+        remove_unfinished_effects(&mut self.execution.round, whole);
+        self
+    }
+}
+
 impl RequestReplay<'_> {
+    /// Returns the kept executions of the serving pair. A revision of the verdict must get them, since no spare pair
+    /// has what that remembers.
+    pub(super) fn list_serving_differences(&self) -> Vec<DifferingExecution> {
+        let executions = self.differing_executions.borrow();
+        executions.iter().filter(|it| it.execution.is_serving).cloned().collect()
+    }
+
     /// Keeps `execution`, which has the request's present inputs and `view`, if its sides differ in other fields than
     /// those of the earlier ones.
     pub(super) fn keep_difference(&self, view: &View, execution: &Execution, is_serving: bool) {
         let (comparator, round) = (&self.engine.context.comparator, &execution.round);
         let has_equal_inputs = !execution.caveats.iter().any(|it| matches!(it, Caveat::Unequal(_)));
-        // On a split view, the sides' statements can see different states.
-        if !has_equal_inputs || view.early_view.is_some() || !comparator.do_sides_differ(round) {
+        // On a split view, statements in other positions can see different states.
+        let [candidate, control] = &execution.costs;
+        let has_equal_states =
+            view.early_view.is_none() || candidate.has_statement_positions_of(control);
+        if !has_equal_inputs || !has_equal_states || !comparator.do_sides_differ(round) {
             return;
         }
         let fields = comparator.list_side_differences(round);
@@ -83,9 +133,8 @@ impl RequestReplay<'_> {
         best: &Outcome,
     ) -> Result<(), ReplayError> {
         let comparator = &self.engine.context.comparator;
-        for DifferingExecution { mut execution, view, mut inputs, .. } in
-            self.differing_executions.take()
-        {
+        let executions = self.differing_executions.replace(self.list_serving_differences());
+        for DifferingExecution { mut execution, view, mut inputs, .. } in executions {
             // A restart or a move has left its processes without the session, which the rounds have.
             let lacked_session = self.session.borrow().placement.is_incomplete
                 && self.needs_history.get() == Some(true)

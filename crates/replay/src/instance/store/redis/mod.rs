@@ -291,6 +291,9 @@ impl RedisStore {
         let (now_ms, mut effects, mut keys) = (self.read_clock_ms(), Vec::new(), BTreeSet::new());
         self.use_tracker(|tracker, image| {
             for (command, names) in commands.iter().zip(key_names) {
+                if command.is_empty_poll() && !tracker.add_poll(command) {
+                    continue;
+                }
                 let is_no_op = command.is_unmodeled_no_op();
                 if names.is_empty() || get_own_operation(command).is_some() {
                     effects.extend(split_command(command).iter().map(|(name, arguments)| {
@@ -320,7 +323,7 @@ impl RedisStore {
         let keys = Vec::from_iter(keys);
         for (key, entry) in keys.iter().zip(self.server.read_entries(&keys).await?) {
             self.use_tracker(|tracker, image| {
-                for command in tracker.take_no_ops(key, !matches!(entry, Ok(None))) {
+                for command in tracker.take_no_ops(key, &entry) {
                     let parts = describe_command(&command, &command.arguments[1..]);
                     effects.push(image.build_effect(&command.name, key, parts, true));
                 }

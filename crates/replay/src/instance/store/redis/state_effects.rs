@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use shadowtee_diff::WriteValue;
-use shadowtee_redis::{Command, Entry, Key, RedisError, WriteOutcome};
+use shadowtee_redis::{Command, Entry, Key, RedisError, Unreadable, Value, WriteOutcome};
 
 use super::contents::{Contents, KeyState};
 use super::parts::{
@@ -47,6 +47,9 @@ const HIDDEN_NO_OP_COMMANDS: [&str; 11] = [
     "zremrangebyrank",
     "zremrangebyscore",
 ];
+
+/// The same, but only if the copy lacked the key. Otherwise they have found what they find in production.
+const ABSENT_KEY_COMMANDS: [&str; 3] = ["persist", "pexpireat", "set"];
 
 /// Only this many of a key's late writes in one execution have a time. Further ones count as part of the last.
 const MAX_LATE_WRITE_COUNT: usize = 8;
@@ -140,6 +143,7 @@ pub(super) struct WriteTracker {
     baseline: BTreeMap<Key, Option<KeyState>>,
     histories: HashMap<Key, KeyHistory>,
     late_writes: HashMap<Key, Vec<LateWrite>>,
+    polls: HashSet<Command>,
 }
 
 impl WriteTracker {
@@ -172,7 +176,9 @@ impl WriteTracker {
         let history = self.histories.get_mut(key).expect("it has just been inserted");
         let is_no_op = command.outcome == Some(WriteOutcome::NoOp);
         history.is_overwritten |= !is_no_op && matches!(command.name.as_str(), "set" | "mset");
-        if is_no_op && HIDDEN_NO_OP_COMMANDS.contains(&command.name.as_str()) && !is_pop(command) {
+        let is_hidden = HIDDEN_NO_OP_COMMANDS.contains(&command.name.as_str()) && !is_pop(command)
+            || ABSENT_KEY_COMMANDS.contains(&command.name.as_str()) && history.old_state.is_none();
+        if is_no_op && is_hidden {
             let no_op = match is_deletion {
                 true => Command {
                     name: "del".into(),
@@ -279,14 +285,38 @@ impl WriteTracker {
         self.histories[key].written_parts.clone().into_iter().flatten().collect()
     }
 
-    /// Returns each command once that found nothing, and that the change of `key` does not show.
-    pub fn take_no_ops(&mut self, key: &Key, does_exist: bool) -> Vec<Command> {
+    /// Returns each command once that found nothing, and that the change of `key` does not show. `entry` is what the
+    /// commands have left.
+    pub fn take_no_ops(
+        &mut self,
+        key: &Key,
+        entry: &Result<Option<Entry>, Unreadable>,
+    ) -> Vec<Command> {
         let history = self.histories.get_mut(key).expect("add_command has inserted it");
-        let (commands, taken_count) = &mut history.no_ops;
-        match does_exist && !history.is_overwritten {
-            true => commands[std::mem::replace(taken_count, commands.len())..].to_vec(),
-            false => Vec::new(),
+        if matches!(entry, Ok(None)) || history.is_overwritten {
+            return Vec::new();
         }
+        let entry = entry.as_ref().ok().and_then(Option::as_ref);
+        let first_ids = [history.old_state.as_deref(), entry].map(|it| match &it?.value {
+            Value::Stream(stream) => Some(&stream.entries.first()?.0),
+            _ => None,
+        });
+        let is_shown = |command: &&Command| match command.name.as_str() {
+            "persist" | "pexpireat" => history.expiry_time.is_some(),
+            // The server replicates the trim of an `XADD` as a part of that.
+            "xtrim" => first_ids[0].is_some() && first_ids[0] != first_ids[1],
+            _ => false,
+        };
+        let (commands, taken_count) = &mut history.no_ops;
+        let commands = commands[std::mem::replace(taken_count, commands.len())..].iter();
+        commands.filter(|it| !is_shown(it)).cloned().collect()
+    }
+
+    /// Records `command`, which [`Command::is_empty_poll`]. Returns false if that says nothing new: the execution has
+    /// sent it before, or has written its key.
+    pub fn add_poll(&mut self, command: &Command) -> bool {
+        let history = self.histories.get(&command.build_key(&command.arguments[0]));
+        history.is_none_or(|it| !it.has_applied_command) && self.polls.insert(command.clone())
     }
 
     /// Iterates over the keys to which the execution has applied a command.
@@ -333,5 +363,6 @@ impl WriteTracker {
     pub fn start_execution(&mut self) {
         self.histories.clear();
         self.late_writes.clear();
+        self.polls.clear();
     }
 }
