@@ -207,15 +207,18 @@ impl RequestReplay<'_> {
             self.get_position(view),
         );
         let mut substitutions = [Vec::new(), Vec::new()];
+        let needs_substitution = self.use_dependence(|it| it.needs_substitution(fields));
         for table in &execution.candidate_tables {
             let id = identify_table(table);
             if let Some(original) =
                 execution.reads.tables.iter().find(|it| identify_table(it) == id)
             {
-                let updates = self.list_substitutions([table, original], view, has_gap);
+                // Listing them visits each of production's retained writes to the table.
+                let updates = needs_substitution
+                    .then(|| self.list_substitutions([table, original], view, has_gap));
                 substitutions
                     .iter_mut()
-                    .zip(updates)
+                    .zip(updates.unwrap_or_default())
                     .for_each(|(all, updates)| all.extend(updates));
             } else if has_gap && !production.read_history(|history| history.is_logged(table))
                 || engine.may_lack_rows(table)
@@ -229,7 +232,7 @@ impl RequestReplay<'_> {
                 return Ok(true);
             }
         }
-        if substitutions[0].is_empty() || !self.use_dependence(|it| it.needs_substitution(fields)) {
+        if substitutions[0].is_empty() {
             return Ok(false);
         }
         let mut is_sensitive = false;
