@@ -13,9 +13,9 @@ verdict's `Stage`, and a stall even gave the stage `point_in_time`. So each new 
 | Fail a run that has both `point_in_time` and `session` verdicts | Rejected. In OPERATOR-12, no verdict has production's state |
 | A counter in `RouteSummary` | Rejected. The summary is positional, so each earlier version would need its own copy of the struct |
 | A stage `lost_state`, for a generation with a change log that has ended or stalled | Built first. It failed a correct candidate after a pause of 30 s (`failover/patches_lost_at_change_log_stall.py`), whose states were not lost |
-| That stage for an end, and `stalled` for a stall | Chosen. The report and the sign-off list both. The first does not count for `min_conclusive_ratio`, nor the second in a run without any state |
-
-A stall that begins within a run and never ends can therefore still pass the gate, with a problem in `status` and a line in the sign-off. The summary does not say whether the log has continued.
+| That stage for an end, and `stalled` for a stall | Built second. A stall that began within a run let a regression pass (STALL-1) |
+| Excuse a stall if the log has continued | Rejected. The verdicts of the stall are no better for that |
+| Neither counts, but a request that read no row is not `stalled` | Chosen. Its verdict is the same on any state. The script above passes, because its requests during the pause only insert |
 
 A generation that was copied, as after a failed load, has no change log and gives `session`. In a run that also has a followed one, those verdicts count as lost too. The summary does not say how many of
 them are inconclusive, so the gate takes the lower bound. A request that a migrated schema sends to the snapshot is not lost: production's state exists.

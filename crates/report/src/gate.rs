@@ -274,10 +274,10 @@ fn check_route(route: &RouteReport, has_counts: bool, config: &GateConfig) -> Ch
             config.min_comparisons_per_route
         ));
     }
-    let verified_count = conclusive_count.saturating_sub(route.lost_state_count);
+    let verified_count = conclusive_count.saturating_sub(route.missing_state_count);
     if !is_optional && (verified_count as f64) < config.min_conclusive_ratio * total as f64 {
-        let exclusion = (route.lost_state_count > 0).then(|| {
-            let count = format_count(route.lost_state_count);
+        let exclusion = (route.missing_state_count > 0).then(|| {
+            let count = format_count(route.missing_state_count);
             format!(", without {count} for which the change log lacked production's state")
         });
         failures.push(format!(

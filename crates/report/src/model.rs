@@ -150,8 +150,6 @@ pub struct RouteReport {
     pub stages: BTreeMap<Stage, u64>,
     /// Its conclusive verdicts that lacked production's state, in a run with a change log.
     pub missing_state_count: u64,
-    /// Those of them for which no later replay is known to have it.
-    pub lost_state_count: u64,
     /// Its differences that appeared only under concurrency, in a run of release aca739b5 or earlier.
     pub unreproduced: UnreproducedCounts,
     /// What forced overlaps of its requests have shown.
@@ -210,7 +208,6 @@ impl RouteReport {
             rule_dependent_matches: summary.rule_dependent_count,
             stages: summary.stages.clone(),
             missing_state_count: 0,
-            lost_state_count: 0,
             unreproduced: summary.unreproduced,
             race_check: RaceCheck::default(),
             has_concurrency_regression: false,
@@ -225,20 +222,18 @@ impl RouteReport {
     }
 }
 
-/// Returns the `missing_state_count` and `lost_state_count` of `route`, in a run whose verdicts have `run_stages`.
-fn count_missing_states(route: &RouteReport, run_stages: &BTreeMap<Stage, u64>) -> (u64, u64) {
+/// Returns the `missing_state_count` of `route`, in a run whose verdicts have `run_stages`.
+fn count_missing_states(route: &RouteReport, run_stages: &BTreeMap<Stage, u64>) -> u64 {
     let has_stage = |stage| run_stages.contains_key(&stage);
     // The releases that replayed concurrently used `Session` beside a change log too.
     if has_stage(Stage::Concurrent) || run_stages.keys().all(|&stage| stage == Stage::Session) {
-        return (0, 0);
+        return 0;
     }
     let get_count = |stage| route.stages.get(&stage).copied().unwrap_or(0);
     // A generation that was copied without the follower gives `Session`, which includes inconclusive verdicts.
-    let lost_count = get_count(Stage::LostState)
-        + get_count(Stage::Session).saturating_sub(route.verdicts.inconclusive);
-    let missing_count = lost_count + get_count(Stage::Stalled);
-    // A stall is temporary, unless the log has given no request a state.
-    (missing_count, if has_stage(Stage::PointInTime) { lost_count } else { missing_count })
+    get_count(Stage::Session).saturating_sub(route.verdicts.inconclusive)
+        + get_count(Stage::LostState)
+        + get_count(Stage::Stalled)
 }
 
 impl Report {
@@ -266,8 +261,7 @@ impl Report {
             *stages.entry(stage).or_default() += count;
         }
         for route in &mut routes {
-            (route.missing_state_count, route.lost_state_count) =
-                count_missing_states(route, &stages);
+            route.missing_state_count = count_missing_states(route, &stages);
         }
         let uncompared_effects = list_uncompared_effects(summary, &compare.gate.waivers);
         let masked_inputs = list_masked_inputs(input, &policy, &results.unclassified_fields);

@@ -1,7 +1,9 @@
-//! Decides which operations of a patch can change an execution.
+//! Decides which rows can change an execution.
 
+use shadowtee_capture::RowOperation;
+use shadowtee_diff::Round;
 use shadowtee_state::{FetchedRows, PatchOperation};
-use shadowtee_verdict::Side;
+use shadowtee_verdict::{CostMetric, RequestCost, Side};
 
 use super::pair::Execution;
 use super::patch::{TableId, identify_table};
@@ -20,6 +22,18 @@ impl ExecutionReads {
         self.tables.contains(&identify_table(operation.table()))
             && !self.fetched_rows[side as usize].is_independent_of(operation)
     }
+}
+
+/// Whether a side of `round`, which had `cost`, may have sent another statement than one insert for each transaction.
+pub(super) fn may_read_rows(round: &Round, cost: &RequestCost) -> bool {
+    let statements = cost.metrics.iter().find(|it| it.0 == CostMetric::Statements);
+    statements.is_none_or(|(_, statements)| {
+        round.list_observations().zip(statements.totals).any(|(side, statement_count)| {
+            let transactions = side.effects.iter().filter(|effect| !effect.as_rows().is_empty());
+            statement_count != transactions.count() as u64
+                || side.list_rows().any(|row| row.operation != RowOperation::Insert)
+        })
+    })
 }
 
 impl Execution {

@@ -521,7 +521,8 @@ fn a_match_without_productions_state_is_not_conclusive_in_a_run_with_a_change_lo
         ([(PointInTime, 17), (LostState, 3)], 3, false),
         ([(PointInTime, 17), (Session, 3)], 3, false),
         ([(LostState, 20), (Session, 0)], 20, false),
-        ([(PointInTime, 10), (Stalled, 10)], 10, true),
+        ([(PointInTime, 18), (Stalled, 2)], 2, true),
+        ([(PointInTime, 10), (Stalled, 10)], 10, false),
         ([(Stalled, 20), (Session, 0)], 20, false),
     ] {
         let mut results = build_results(0);
