@@ -43,6 +43,8 @@ pub(super) struct CommitSearch<'a> {
     pub claimed_indexes: &'a [State],
     /// Those that are probably the request's.
     pub likely_indexes: &'a [State],
+    /// Whether a counterpart must update the same rows, since nothing else says that production committed any.
+    pub needs_equal_keys: bool,
     /// The keys that differ between production's rows and the control's already.
     pub own_keys: Vec<(String, String)>,
 }
@@ -127,6 +129,14 @@ impl CommitSearch<'_> {
         // Another request's insert may differ only in a key that the clients chose.
         let rank =
             |agreement: &RowAgreement| (agreement.differing_fields.len(), agreement.keys.len());
+        let has_other_key = |agreement: &RowAgreement| {
+            let mut updates = rows.iter().filter(|row| row.operation != RowOperation::Insert);
+            updates.any(|RowChange { table, .. }| {
+                let keys = table.columns.iter().filter(|column| column.is_key);
+                keys.map(|column| format!("{}.{}", table.name, column.name))
+                    .any(|key| agreement.differing_fields.iter().any(|it| it.ends_with(&key)))
+            })
+        };
         let compare = |indexes: Range<State>| {
             let (logged_rows, rows) =
                 (self.list_logged_rows(indexes.clone()), rows.iter().copied());
@@ -136,7 +146,7 @@ impl CommitSearch<'_> {
                 rows,
                 &found.keys,
             );
-            Some((indexes, agreement?))
+            Some((indexes, agreement.filter(|it| !self.needs_equal_keys || !has_other_key(it))?))
         };
         let mut best = None::<(Range<State>, RowAgreement)>;
         for index in self.likely_indexes.iter().copied().chain(similar) {

@@ -15,10 +15,10 @@ use super::differences::Attachment;
 use super::differences::delays::DelayedWrite;
 use super::execution_reads::ExecutionReads;
 use super::fallback::SnapshotSession;
-use super::keys::SessionKeys;
+use super::keys::{KeyDifferences, SessionKeys};
 use super::notices::EarlyResult;
 use super::own_identifiers::OwnValues;
-use super::patch::{Patch, Position, RowId, identify_row};
+use super::patch::{Patch, Position, RowId, TableId, identify_row};
 use super::pending::PendingRequests;
 use super::pool::Processes;
 use super::search::CommitClaims;
@@ -56,6 +56,7 @@ pub(crate) struct SessionMemory {
     pub(super) unconcluded: PendingRequests,
     /// What it has written to Redis.
     pub(super) keys: SessionKeys,
+    pub(super) key_differences: KeyDifferences,
     /// The identifiers that the sides generated and that production's rows do not replace.
     pub(super) identifiers: SessionIdentifiers,
     /// What the sides wrote where production's rows have other values.
@@ -70,6 +71,8 @@ pub(crate) struct SessionMemory {
     pub(super) claims: CommitClaims,
     /// The candidate's recent writes that production's rows have earlier, oldest first.
     pub(super) delayed_writes: Vec<DelayedWrite>,
+    /// The tables that its requests have written only in the shadow, because they failed in production.
+    pub(super) uncommitted_tables: HashSet<TableId>,
     /// The signatures of those of its refused requests for which the likeliest one was wrong.
     pub(super) signatures: HashMap<CaptureId, SignatureChoice>,
     /// Whether its sides have differed after one waited for a part of an answer that is not recorded.
@@ -135,6 +138,8 @@ impl SessionMemory {
         Self {
             own_values,
             identifiers,
+            key_differences: self.key_differences.clone(),
+            uncommitted_tables: self.uncommitted_tables.clone(),
             differences,
             sequence_offset,
             signatures,
@@ -238,11 +243,17 @@ impl SessionMemory {
     pub(super) fn take_attachment(&mut self, time: Timestamp) -> Option<Attachment> {
         let (own_writes, stored_from) =
             (self.own_values.take_unsaved(time), &mut self.differences.stored_from);
-        if !own_writes.is_empty() {
+        let key_differences = self.key_differences.take_unsaved(time);
+        if !own_writes.is_empty() || !key_differences.is_empty() {
             *stored_from = Some(stored_from.map_or(time, |first| first.min(time)));
         }
         let attachment = self.differences.take_attachment(time)?;
-        Some(Attachment { sequence_offset: self.sequence_offset, own_writes, ..attachment })
+        Some(Attachment {
+            sequence_offset: self.sequence_offset,
+            own_writes,
+            key_differences,
+            ..attachment
+        })
     }
 
     pub(super) fn add_early_results(&mut self, results: Vec<Rc<EarlyResult>>) {
@@ -285,6 +296,8 @@ impl SessionMemory {
         for write in attachments.iter_mut().flat_map(|it| it.own_writes.drain(..)) {
             self.own_values.restore_write(write, &mut self.identifiers.messages);
         }
+        let key_differences = attachments.iter_mut().flat_map(|it| it.key_differences.drain(..));
+        self.key_differences.add_differences(key_differences);
         let offsets = attachments.iter().map(|it| it.sequence_offset);
         self.sequence_offset = offsets.fold(self.sequence_offset, u64::max);
         self.differences.restore_attachments((shared, history), attachments);

@@ -8,10 +8,11 @@ use shadowtee_diff::RowDifference;
 
 use super::{Date, DatedDifference};
 use crate::context::RunContext;
+use crate::engine::keys::KeyDifference;
 use crate::engine::own_identifiers::OwnWrite;
 use crate::engine::patch::mark_counter_columns;
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 /// The log refuses a commit above 48 MiB, and a commit also has up to 4 MiB of other requests.
 const MAX_ATTACHMENT_BYTES: usize = 32 << 20;
 const COMPRESSION_LEVEL: i32 = 1;
@@ -33,6 +34,9 @@ pub(crate) struct Attachment {
     /// Present if it belongs to no request, and has all of the run's shared differences through this time.
     pub checkpoint_time: Option<Timestamp>,
     pub(in crate::engine) own_writes: Vec<OwnWrite>,
+    /// It follows the other fields from version 3 on.
+    #[serde(skip)]
+    pub(in crate::engine) key_differences: Vec<KeyDifference>,
 }
 
 #[derive(Deserialize)]
@@ -66,6 +70,7 @@ impl Attachment {
     pub fn merge(mut self, later: Self) -> Self {
         self.differences.extend(later.differences);
         self.own_writes.extend(later.own_writes);
+        self.key_differences.extend(later.key_differences);
         self.diverged_tables.extend(later.diverged_tables);
         self.resolved_keys.extend(later.resolved_keys);
         self.partial_requests.extend(later.partial_requests);
@@ -79,6 +84,7 @@ impl Attachment {
         self.is_incomplete
             || !self.differences.is_empty()
             || !self.own_writes.is_empty()
+            || !self.key_differences.is_empty()
             || !self.diverged_tables.is_empty()
             || !self.partial_requests.is_empty()
     }
@@ -91,15 +97,17 @@ impl Attachment {
     /// Beyond `max_bytes`, it is incomplete. It then has only the shared differences, if those fit.
     fn serialize_within(mut self, max_bytes: usize) -> Vec<u8> {
         loop {
-            let plain = postcard::to_stdvec(&self).expect("a Vec takes every write");
+            let plain = postcard::to_stdvec(&(&self, &self.key_differences))
+                .expect("a Vec takes every write");
             let mut bytes = vec![FORMAT_VERSION];
             bytes.extend(
                 zstd::bulk::compress(&plain, COMPRESSION_LEVEL).expect("the level is valid"),
             );
-            if bytes.len() <= max_bytes || self.differences.is_empty() && self.own_writes.is_empty()
-            {
+            let has_values = !self.own_writes.is_empty() || !self.key_differences.is_empty();
+            if bytes.len() <= max_bytes || self.differences.is_empty() && !has_values {
                 return bytes;
             }
+            self.key_differences.clear();
             self.own_writes.clear();
             let has_private_differences = self.differences.iter().any(|it| !it.is_shared);
             self.differences.retain(|it| it.is_shared && has_private_differences);
@@ -117,7 +125,10 @@ impl Attachment {
     fn deserialize_bytes(bytes: &[u8]) -> Option<Self> {
         let mut attachment: Self = match bytes.split_first()? {
             (1, rest) => postcard::from_bytes::<AttachmentV1>(rest).ok().map(Self::from),
-            (&FORMAT_VERSION, rest) => postcard::from_bytes(&zstd::decode_all(rest).ok()?).ok(),
+            (2, rest) => postcard::from_bytes(&zstd::decode_all(rest).ok()?).ok(),
+            (&FORMAT_VERSION, rest) => postcard::from_bytes(&zstd::decode_all(rest).ok()?)
+                .map(|(attachment, key_differences)| Self { key_differences, ..attachment })
+                .ok(),
             _ => None,
         }?;
         for DatedDifference { difference, counter_columns, .. } in &mut attachment.differences {
@@ -166,11 +177,15 @@ mod tests {
     }
 
     #[test]
-    fn version_1_is_read_and_written_again_as_the_current_one() {
+    fn earlier_versions_are_read_and_written_again_as_the_current_one() {
         let old = Attachment::deserialize_bytes(VERSION_1).unwrap();
+        let plain = postcard::to_stdvec(&old).unwrap();
+        let version_2 = [vec![2], zstd::bulk::compress(&plain, 1).unwrap()].concat();
         let bytes = old.clone().serialize_within(MAX_ATTACHMENT_BYTES);
         assert_eq!(bytes[0], FORMAT_VERSION);
-        for attachment in [old, Attachment::deserialize_bytes(&bytes).unwrap()] {
+        for attachment in
+            [VERSION_1, &version_2, &bytes].map(|it| Attachment::deserialize_bytes(it).unwrap())
+        {
             let [dated] = &attachment.differences[..] else { panic!("expected one difference") };
             assert_eq!(dated.difference, RowDifference::Extra(create_change("", "1 0 new")));
             assert_eq!(

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use shadowtee_capture::Timestamp;
+use shadowtee_redis::Key;
 use shadowtee_verdict::Side;
 
 use super::{KeyActivity, KeyState, KeyView, LateWrite, StoreKey, Version};
@@ -13,7 +14,30 @@ use super::{KeyActivity, KeyState, KeyView, LateWrite, StoreKey, Version};
 /// A delay is measured in whole milliseconds.
 const DELAY_PRECISION: Duration = Duration::from_millis(1);
 
+/// Delays each key that only one of `activities` writes late in the other too.
+pub(in crate::engine) fn share_delays(activities: &mut [KeyActivity; 2]) {
+    let [candidate, control] = activities;
+    for (index, change) in &mut candidate.changes {
+        let mut others = control.changes.iter_mut();
+        if let Some((_, other)) = others.find(|it| (it.0, &it.1.key) == (*index, &change.key))
+            && change.late_writes.is_empty() != other.late_writes.is_empty()
+        {
+            let delay =
+                change.late_writes.iter().chain(&other.late_writes).map(|it| it.delay).max();
+            for change in [change, other] {
+                let write = |delay| LateWrite { delay, earlier_state: change.old_state.clone() };
+                change.late_writes = Vec::from_iter(delay.map(write));
+            }
+        }
+    }
+}
+
 impl KeyActivity {
+    /// Iterates over the keys that it has written, each with whether a write was late.
+    pub fn list_written_keys(&self) -> impl Iterator<Item = ((usize, &Key), bool)> {
+        self.changes.iter().map(|(index, it)| ((*index, &it.key), !it.late_writes.is_empty()))
+    }
+
     pub(super) fn has_exact_delay(&self, writes: &[LateWrite]) -> bool {
         let delays = writes.first().zip(self.single_timer_delay);
         delays.is_some_and(|(write, delay)| write.delay.abs_diff(delay) <= DELAY_PRECISION)

@@ -4,6 +4,7 @@
 //! and those of the partition's other requests that production had answered before it began.
 
 mod common_states;
+mod differences;
 mod late_writes;
 mod loader;
 mod replaced_versions;
@@ -21,6 +22,8 @@ use shadowtee_redis::{Key, Value};
 use shadowtee_verdict::Side;
 use tokio::sync::watch;
 
+pub(super) use self::differences::{KeyDifference, KeyDifferences};
+pub(super) use self::late_writes::share_delays;
 pub(super) use self::loader::KeyLoader;
 use self::replaced_versions::ReplacedVersions;
 use crate::instance::store::redis::{KeyChange, KeyState, LateWrite};
@@ -138,9 +141,9 @@ impl KeyActivity {
         self.changes.extend(later.changes);
     }
 
-    /// Returns only the changes of the keys that `is_selected` accepts.
-    pub fn select_changes(&self, is_selected: impl Fn(&Key) -> bool) -> Self {
-        let changes = self.changes.iter().filter(|(_, change)| is_selected(&change.key));
+    /// Returns only the changes that `is_selected` accepts. It also gets the index of their store.
+    pub fn select_changes(&self, is_selected: impl Fn(usize, &KeyChange) -> bool) -> Self {
+        let changes = self.changes.iter().filter(|(index, change)| is_selected(*index, change));
         let single_timer_delay = self.single_timer_delay;
         Self { changes: changes.cloned().collect(), single_timer_delay, ..Self::default() }
     }
@@ -450,6 +453,11 @@ impl KeyView {
 }
 
 impl SessionKeys {
+    /// Whether the session has written `key` on either side.
+    pub(super) fn has_key(&self, key: &StoreKey) -> bool {
+        self.0.iter().any(|versions| versions.contains_key(key))
+    }
+
     fn find_version(&self, side: Side, key: &StoreKey) -> Option<Rc<Version>> {
         self.0[side as usize].get(key)?.version.upgrade()
     }

@@ -124,7 +124,7 @@ fn only_a_read_of_a_released_version_in_which_the_sides_differed_is_reported() {
         (Rc::new(KeyLog::default()), SessionKeys::default(), create_large_state());
     let view_at = |session, time| log.create_view(session, Timestamp(time));
     let write = create_change(0, None, state.clone());
-    let on_both_sides = [0, 1].map(|_| write[0].select_changes(|_| true));
+    let on_both_sides = [0, 1].map(|_| write[0].select_changes(|_, _| true));
     let [unequal, equal] =
         [&write, &on_both_sides].map(|it| view_at(&empty, 1).add_changes(it, Timestamp(1)));
     let read = KeyActivity { accessed_keys: vec![create_key(0)], ..KeyActivity::default() };

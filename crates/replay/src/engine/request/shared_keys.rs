@@ -99,7 +99,7 @@ impl RequestReplay<'_> {
         let activities = [Side::Candidate, Side::Control].map(|side| {
             let writes = effects.list_effects(&execution.round, side).filter_map(Effect::as_write);
             let names = Vec::from_iter(writes.filter_map(|write| write.key.as_ref()));
-            execution.keys[side as usize].select_changes(|key| names.contains(&&key.name))
+            execution.keys[side as usize].select_changes(|_, it| names.contains(&&it.key.name))
         });
         let (keys, end) = (&mut session.borrow_mut().keys, self.subject.get_end());
         // It has the versions of the request's first execution, which the new ones succeed.

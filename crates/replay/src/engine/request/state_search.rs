@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use shadowtee_diff::{Caveat, OTHER_PATH_DISTANCE, Reexecution, is_safe_method};
+use shadowtee_diff::{Caveat, OTHER_PATH_DISTANCE, Reexecution, Round, is_safe_method};
 use shadowtee_state::ChangeHistory;
 use shadowtee_verdict::{InconclusiveReason, VerdictKind};
 
@@ -18,6 +18,14 @@ use crate::engine::{Engine, SessionMemory};
 
 /// A search makes further attempts only on a route where those have recently found a state.
 const NARROW_ATTEMPT_COUNT: usize = 4;
+
+/// Whether production's request failed and the control's did not fail alike. A client may then have repeated it at once.
+pub(super) fn has_production_failed_alone(round: &Round) -> bool {
+    let [expected_status, status] =
+        [&round.production.capture.exchange.outcome, &round.control.outcome]
+            .map(|outcome| outcome.response().map(|response| response.status));
+    expected_status.is_some_and(|it| it >= 400) && status != expected_status
+}
 
 impl RequestReplay<'_> {
     fn get_clock_error(&self) -> Duration {
@@ -57,8 +65,16 @@ impl RequestReplay<'_> {
         let (id, end) = (self.subject.production.capture.header.id, self.subject.get_end());
         let (commits, latest_time) = (&outcome.counterparts.own, end + self.get_clock_error());
         let mut indexes = commits.indexes.clone();
-        // Production took another path, as when it failed. A commit after its response is then a later request's.
-        if outcome.distance >= OTHER_PATH_DISTANCE || commits.has_unmatched_write {
+        if has_production_failed_alone(&outcome.execution.round) {
+            // A wrong claim would keep its retry from every state before that retry's own commit.
+            let earliest_time = end - self.get_clock_error();
+            indexes.retain(|&index| {
+                history
+                    .get_transaction(index)
+                    .is_some_and(|it| it.timestamp + it.time_error <= earliest_time)
+            });
+        } else if outcome.distance >= OTHER_PATH_DISTANCE || commits.has_unmatched_write {
+            // Production took another path. A commit after its response is then a later request's.
             indexes.retain(|&index| has_committed_by(history, index, latest_time));
         }
         if !indexes.is_empty() {
@@ -72,21 +88,28 @@ impl RequestReplay<'_> {
         if !(self.has_states || self.log_end.is_some()) || !round.has_control_rows() {
             return Counterparts::default();
         }
-        let window_end =
-            self.log_end.unwrap_or(self.subject.get_end() + context.run.spec.replay.call_window);
+        let end = self.subject.get_end();
+        let window_end = self.log_end.unwrap_or(end + context.run.spec.replay.call_window);
+        let has_failed = has_production_failed_alone(round);
         let mut updated_columns = self.engine.updated_columns.borrow_mut();
         self.engine.production.read_history(|history| {
+            let mut indexes = view.state..history.find_state(window_end);
+            if has_failed {
+                let start = history.find_state(self.subject.get_start() - self.get_clock_error());
+                indexes = indexes.start.max(start)..indexes.end.min(history.find_state(end));
+            }
             CommitSearch {
                 comparator: &context.comparator,
                 masker: &context.masker,
                 columns: RefCell::new(updated_columns.entry(self.subject.route).or_default()),
                 history,
                 round,
-                indexes: view.state..history.find_state(window_end),
+                indexes,
                 claimed_indexes: &session
                     .claims
                     .list_others(round.production.capture.header.id, view.state),
-                likely_indexes: &view.key_sources,
+                likely_indexes: if has_failed { &[] } else { &view.key_sources },
+                needs_equal_keys: has_failed,
                 own_keys: session.own_values.list_own_keys(),
             }
             .find_counterparts(|index| {

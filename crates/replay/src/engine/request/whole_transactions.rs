@@ -4,9 +4,10 @@
 //! part of it, so the session must not get the rest either.
 
 use foldhash::HashSet;
-use shadowtee_diff::{Effect, EffectSelection};
-use shadowtee_verdict::Side;
+use shadowtee_diff::{Caveat, Effect, EffectSelection};
+use shadowtee_verdict::{InconclusiveReason, Side};
 
+use super::state_search::has_production_failed_alone;
 use super::{Outcome, RequestReplay};
 use crate::engine::patch::{TableId, identify_table};
 
@@ -30,6 +31,10 @@ impl RequestReplay<'_> {
     /// Lists the indexes of the control's effects that are transactions which production has not committed.
     fn list_uncommitted_effects(&self, outcome: &Outcome) -> Vec<usize> {
         let Outcome { view, execution, counterparts, .. } = outcome;
+        // A log that has stopped also lacks transactions that production has committed.
+        if !counterparts.own.has_unmatched_write || self.log_end.is_some() {
+            return Vec::new();
+        }
         let round = &execution.round;
         let [expected_status, status] =
             [&round.production.capture.exchange.outcome, &round.control.outcome]
@@ -53,18 +58,38 @@ impl RequestReplay<'_> {
         })
     }
 
+    /// Makes the Redis writes of `outcome` visible to later requests, unless production has failed before its commit.
+    /// They may then be a cache of rows that later requests lack, and so may the service's memory.
+    pub(super) fn publish_committed_keys(&mut self, outcome: &Outcome) {
+        let round = &outcome.execution.round;
+        let failed_indexes = has_production_failed_alone(round)
+            .then(|| self.list_uncommitted_effects(outcome))
+            .filter(|indexes| !indexes.is_empty());
+        let Some(indexes) = failed_indexes else { return self.publish_keys(&outcome.execution) };
+        let tables = indexes.into_iter().flat_map(|it| list_tables(&round.control.effects[it]));
+        self.session.borrow_mut().uncommitted_tables.extend(tables);
+        self.key_writer = None;
+    }
+
+    /// Returns a caveat if the candidate may have answered from what it remembers of such a write of the session: only
+    /// the control has read its table.
+    pub(super) fn check_remembered_write(&self, outcome: &Outcome) -> Option<Caveat> {
+        let (execution, session) = (&outcome.execution, self.session.borrow());
+        let mut tables = execution.reads.tables.iter().map(|table| identify_table(table));
+        let is_remembered = tables.any(|id| {
+            session.uncommitted_tables.contains(&id)
+                && execution.candidate_tables.iter().all(|table| identify_table(table) != id)
+        });
+        is_remembered.then_some(Caveat::Unequal(InconclusiveReason::State))
+    }
+
     /// Returns `effects` without the transactions of `outcome` that production has not committed, on either side.
     pub(super) fn select_committed_effects(
         &self,
         outcome: &Outcome,
         effects: &EffectSelection,
     ) -> EffectSelection {
-        // A log that has stopped also lacks transactions that production has committed.
-        let uncommitted =
-            match outcome.counterparts.own.has_unmatched_write && self.log_end.is_none() {
-                true => self.list_uncommitted_effects(outcome),
-                false => Vec::new(),
-            };
+        let uncommitted = self.list_uncommitted_effects(outcome);
         if uncommitted.is_empty() {
             return effects.clone();
         }
