@@ -34,7 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="faults.separate_machines", description=__doc__)
     parser.add_argument("directory", type=Path, help="holds the configuration and the records")
     parser.add_argument("--program", type=Path, default="target/release/shadowtee")
-    parser.add_argument("--rate", type=int, default=1000, help="requests per second")
+    parser.add_argument("--rate", type=int, default=3000, help="requests per second")
     actions = parser.add_subparsers(dest="action", required=True)
     configure = actions.add_parser("configure", help="write the files that every machine needs")
     configure.add_argument("--data-directory", required=True, help="the same on every machine")

@@ -41,5 +41,19 @@ def measure_usage(supervisor_id: int, data_directory: Path) -> Usage:
     return usage
 
 
+def find_peak_usage(samples: list[Usage]) -> Usage:
+    """Return the largest value of each figure, since one sample depends on the node's work just then."""
+
+    def find_peaks(figures: list[dict[str, int]]) -> dict[str, int]:
+        roles = set().union(*figures)
+        return {role: max(figure.get(role, 0) for figure in figures) for role in sorted(roles)}
+
+    return Usage(
+        find_peaks([sample.rss_kib for sample in samples]),
+        find_peaks([sample.descriptor_counts for sample in samples]),
+        max(sample.disk_mib for sample in samples),
+    )
+
+
 def compute_growth(first: dict[str, int], last: dict[str, int]) -> dict[str, float]:
     return {role: round(last[role] / first[role], 2) for role in first}

@@ -22,7 +22,7 @@ import tomli_w
 from cluster import ServiceCluster
 from harness.host import Host, show_progress
 from production import POLICY_PATH, Production
-from resources import Usage, compute_growth, list_nodes, measure_usage
+from resources import Usage, compute_growth, find_peak_usage, list_nodes, measure_usage
 from scoring import MIN_RECALL, Score
 from services import start_checkout
 
@@ -102,6 +102,7 @@ class Soak:
         arguments = self.arguments
         changed_ratio = arguments.daily_change_ratio / len(DAILY_LOAD)
         seconds = arguments.day_seconds / len(DAILY_LOAD)
+        samples = []
         for period, load in enumerate(DAILY_LOAD):
             if (day, period) == (BURST_DAY, BURST_PERIOD):
                 load *= BURST_FACTOR
@@ -113,7 +114,8 @@ class Soak:
                 request_rate = round(arguments.peak_rate * load)
                 self.production.send_traffic(self.cluster.gateway_urls, request_rate, seconds)
                 changes.result()
-        usage = measure_usage(self.supervisor.pid, self.data_directory)
+            samples.append(measure_usage(self.supervisor.pid, self.data_directory))
+        usage = find_peak_usage(samples)
         self.collect_results()
         ledger = self.cluster.read_json("report")["ledger"]
         show_progress(f"day {day + 1}: {json.dumps(ledger)}\n  {json.dumps(vars(usage))}")

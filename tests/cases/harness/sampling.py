@@ -29,7 +29,7 @@ def send_get_request(port, target, headers):
 def run_setup(deployment, send_traffic, command_prefix=()):
     """Call `send_traffic` while `setup` samples. Return its exit status and output."""
     process = deployment.start_process(
-        [*command_prefix, deployment.binary, "setup", "--no-trial"],
+        [*command_prefix, deployment.binary, "setup"],
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,

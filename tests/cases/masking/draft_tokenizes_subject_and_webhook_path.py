@@ -51,9 +51,7 @@ def send_traffic(cluster):
 
 
 def test_case(cluster):
-    process = cluster.start_process(
-        [cluster.binary, "setup", "--no-trial"], stderr=subprocess.DEVNULL
-    )
+    process = cluster.start_process([cluster.binary, "setup"], stderr=subprocess.DEVNULL)
     wait_until(lambda: is_listening(cluster.ports["gateway"]), "the gateway")
     time.sleep(3)
     send_traffic(cluster)

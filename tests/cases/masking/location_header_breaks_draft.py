@@ -38,7 +38,7 @@ def get_order(request):
 
 def test_case(cluster):
     process = cluster.start_process(
-        [cluster.binary, "setup", "--no-trial"],
+        [cluster.binary, "setup"],
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,

@@ -36,7 +36,7 @@ def check_setup():
         if not IS_CONTROL:
             with contextlib.suppress(OSError):
                 (directory / "filler").write_bytes(bytes(shutil.disk_usage(directory).free))
-        command = [deployment.binary, "setup", "--no-trial", "--config", path, "--duration", "4s"]
+        command = [deployment.binary, "setup", "--config", path, "--duration", "4s"]
         setup = deployment.start_process(command)
         wait_until(lambda: is_listening(deployment.get_port("gateway")), "the gateway")
         time.sleep(1)

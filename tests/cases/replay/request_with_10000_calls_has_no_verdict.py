@@ -28,8 +28,6 @@ upstream = "http://127.0.0.1:{PORT + 1}"
 agent = "local"
 [egress]
 origins = ["http://127.0.0.1:{PORT + 6}"]""",
-    # On a busy machine, the calls take longer than the default of 30 s, in production too.
-    settings={"replay.request_timeout": '"5m"'},
 )
 assert start_cluster()
 start_time = time.time()

@@ -17,7 +17,7 @@ import time
 
 from node_cluster import IS_CONTROL_RUN, Case
 
-TIMEOUT_SECONDS = 180
+TIMEOUT_SECONDS = 30
 case = Case(
     schema="""
 CREATE TABLE items (id int PRIMARY KEY, store_id int);

@@ -21,7 +21,7 @@ use super::output::{print_json, print_table};
 use super::progress::Progress;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// `--wait` gives up when a partition has failed this many times in a row.
+/// `--wait` gives up when a partition fails again, and has then failed this many times in a row.
 const MAX_ATTEMPT_COUNT: u32 = 3;
 
 /// Starts, stops and lists runs. A run replays a time range of captures against one candidate.
@@ -264,13 +264,18 @@ fn build_spec(config: &Config, arguments: &StartArguments) -> anyhow::Result<Run
 
 /// Shows progress until the run ends. It outlasts an outage of the controller or the log.
 async fn wait_for_run(controller: &ControllerClient, id: RunId) -> anyhow::Result<()> {
-    let mut progress = Progress::new();
+    let (mut progress, mut earlier_failures) = (Progress::new(), None);
     loop {
         match tokio::try_join!(controller.get_run(Some(id)), controller.get_status()) {
             Ok((run, _)) if !run.is_running() => break,
             Ok((_, status)) => {
-                let mut failures =
-                    status.failures.iter().filter(|failure| failure.assignment.run == id);
+                // The cause of a failure from before this command may have been removed.
+                let earlier_failures = earlier_failures.get_or_insert_with(|| {
+                    Vec::from_iter(status.failures.iter().map(|failure| failure.assignment))
+                });
+                let mut failures = status.failures.iter().filter(|failure| {
+                    failure.assignment.run == id && !earlier_failures.contains(&failure.assignment)
+                });
                 if let Some(failure) =
                     failures.find(|failure| failure.attempt_count >= MAX_ATTEMPT_COUNT)
                 {

@@ -190,13 +190,6 @@ fn a_run_continues_after_a_generation_is_lost_on_the_snapshot_node_and_in_the_lo
     fixture.wait_for_generation(4);
     fixture.post("newer", &["/visit"]);
     fixture.wait_for_verdicts("1", 3);
-    // `run stop --wait` gives up on a partition that has failed three times, until a heartbeat reports that it
-    // replays again. A verdict can precede that heartbeat.
-    wait_until(|| {
-        let output = fixture.run_command(&["status", "--json"]);
-        let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
-        (status["failures"] == json!([])).then_some(()).ok_or(status.to_string())
-    });
     fixture.cluster.read_output(&["run", "stop", "--wait"]);
     let ledger = &fixture.cluster.read_json(&["report"])["ledger"];
     assert_eq!(

@@ -110,8 +110,9 @@ fn a_standby_continues_the_log_of_a_node_that_is_killed_or_paused() {
 }
 
 /// Kills the snapshot node while a reader on its machine is ahead of the durable log. Production then executes
-/// `script`, and the node `successor_name` or else the same one continues.
-fn check_reader_ahead_of_log(script: &str, successor_name: Option<&str>) {
+/// `script`, and the node `successor_name` or else the same one continues. With `Signal::CONT` as `log_signal`,
+/// the paused log node then gets the dead node's uploads. `Signal::KILL` discards them, and `up` restarts it.
+fn check_reader_ahead_of_log(script: &str, successor_name: Option<&str>, log_signal: Signal) {
     let (mut fixture, generation) = start_fixture();
     let mut local = Observer::open(&fixture, "data", &generation);
     fixture.execute("CREATE TABLE obsolete (id int PRIMARY KEY); INSERT INTO obsolete VALUES (1)");
@@ -123,10 +124,11 @@ fn check_reader_ahead_of_log(script: &str, successor_name: Option<&str>) {
     let price = (0..3).map(|_| raise_price(&fixture)).max().unwrap();
     local.expect_prices(&fixture, price);
     fixture.cluster.stop_process("snapshot", Signal::KILL);
-    // This discards the uploads in its sockets. `up` restarts it.
-    log_node.send_signal(Signal::KILL);
+    log_node.send_signal(log_signal);
     let mut remote = Observer::open(&fixture, "other", &generation);
-    remote.expect_prices(&fixture, durable_price);
+    if log_signal == Signal::KILL {
+        remote.expect_prices(&fixture, durable_price);
+    }
 
     fixture.execute(script);
     let price = raise_price(&fixture);
@@ -139,12 +141,25 @@ fn check_reader_ahead_of_log(script: &str, successor_name: Option<&str>) {
 
 #[test]
 fn a_reader_that_is_ahead_of_the_durable_log_gets_no_transaction_twice() {
-    check_reader_ahead_of_log("CREATE TABLE events (id int PRIMARY KEY)", Some("second"));
+    check_reader_ahead_of_log(
+        "CREATE TABLE events (id int PRIMARY KEY)",
+        Some("second"),
+        Signal::KILL,
+    );
+}
+
+#[test]
+fn a_dead_nodes_late_uploads_give_no_reader_a_transaction_twice() {
+    check_reader_ahead_of_log(
+        "CREATE TABLE events (id int PRIMARY KEY)",
+        Some("second"),
+        Signal::CONT,
+    );
 }
 
 #[test]
 fn a_restarted_node_keeps_what_its_readers_have_although_a_table_is_dropped() {
-    check_reader_ahead_of_log("DROP TABLE obsolete", None);
+    check_reader_ahead_of_log("DROP TABLE obsolete", None, Signal::KILL);
 }
 
 #[test]

@@ -6,8 +6,6 @@ use crate::support::Demo;
 #[test]
 fn demo_finds_the_three_regressions_and_blames_nothing_else() {
     let mut demo = Demo::start(&["--duration", "6s", "--json"]);
-    // Each of the demo's two runs has the whole timeout.
-    demo.wait_for_progress(|progress| progress.contains("Replaying the same captures"));
     let status = wait_until("the demo exits", || demo.process.0.try_wait().unwrap());
     let output = demo.read_output("stdout");
     assert!(status.success(), "{}{output}", demo.read_output("stderr"));

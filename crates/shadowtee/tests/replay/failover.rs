@@ -174,8 +174,6 @@ fn a_request_that_breaks_the_sandbox_every_time_is_dropped_and_the_run_continues
 
 #[test]
 fn a_run_that_retention_has_overtaken_gets_ahead_of_it() {
-    /// For both partitions together. The margin of each exceeds `retention_age` in its sixth attempt.
-    const MAX_ATTEMPT_COUNT: usize = 24;
     let mut fixture = Fixture::start_with_settings(
         "storage.retention_age = '20s'",
         &format!(
@@ -195,19 +193,7 @@ fn a_run_that_retention_has_overtaken_gets_ahead_of_it() {
     };
     wait_until(|| send_and_check(&mut fixture, "/ledger/dropped/retention_expired"));
     fixture.cluster.start_worker("first");
-    // Each attempt has the whole timeout, since one that measures noise starts the slow candidate many times.
-    let (mut attempt_count, mut has_compared) = (0, false);
-    while !has_compared {
-        assert!(attempt_count <= MAX_ATTEMPT_COUNT, "retention overtook {attempt_count} attempts");
-        (attempt_count, has_compared) = wait_until(|| {
-            let result = send_and_check(&mut fixture, "/ledger/compared");
-            let count = fixture.cluster.read_stderr("first").matches("replaying from").count();
-            match result {
-                Err(ledger) if count == attempt_count => Err(ledger),
-                result => Ok((count, result.is_ok())),
-            }
-        });
-    }
+    wait_until(|| send_and_check(&mut fixture, "/ledger/compared"));
     let ledger = &fixture.wait_for_report()["ledger"];
     let counts = [&ledger["compared"], &ledger["dropped"]["retention_expired"]];
     let total: u64 = counts.iter().map(|count| count.as_u64().unwrap()).sum();

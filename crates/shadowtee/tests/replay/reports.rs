@@ -76,21 +76,26 @@ fn the_gate_passes_only_a_covered_run_whose_mismatches_are_accepted() {
 #[test]
 fn a_replay_keeps_a_multiple_of_the_recorded_pace() {
     let mut fixture = start_live_run("");
-    fixture.post("a", "/interval", json!({}));
-    let started_at = Instant::now();
-    std::thread::sleep(Duration::from_secs(4));
-    fixture.post("a", "/interval", json!({}));
-    let recorded_seconds = started_at.elapsed().as_secs_f64();
+    let send_times = Vec::from_iter((0..9).map(|_| {
+        std::thread::sleep(Duration::from_secs(1));
+        fixture.post("a", "/interval", json!({}));
+        Instant::now()
+    }));
+    let mut intervals = Vec::from_iter(send_times.windows(2).map(|pair| pair[1] - pair[0]));
+    intervals.sort();
+    let recorded_seconds = intervals[intervals.len() / 2].as_secs_f64();
     fixture.wait_for_report();
+    // A loaded machine can delay single requests, which does not move the median.
     let measure_interval = |arguments: &[&str]| {
         let report = replay_again(&fixture, &[&["--candidate", "slow"], arguments].concat());
-        report["routes"][0]["candidate"]["p99_ms"].as_f64().unwrap() / 100.0
+        let [candidate_ms, control_ms] = ["candidate", "control"]
+            .map(|side| report["routes"][0][side]["p50_ms"].as_f64().unwrap());
+        (candidate_ms - control_ms) / 100.0
     };
-    // At 0.4, the recorded pace is outside the tolerance.
-    for (arguments, speed) in [(&["--speed", "0.4"], 0.4), (&["--speed", "2"], 2.0)] {
-        let (seconds, expected) = (measure_interval(arguments), recorded_seconds / speed);
-        // A loaded machine can delay either request.
-        assert!((expected / 2.0..expected * 2.0).contains(&seconds), "{seconds} s at {speed}");
+    for speed in [0.5, 2.0] {
+        let seconds = measure_interval(&["--speed", &speed.to_string()]);
+        let ratio = seconds * speed / recorded_seconds;
+        assert!((0.75..1.33).contains(&ratio), "{seconds} s at {speed}, for {recorded_seconds} s");
     }
     assert!(measure_interval(&[]) < recorded_seconds / 2.0);
 }
