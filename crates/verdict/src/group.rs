@@ -10,7 +10,7 @@ use crate::{
     Occurrences, StatusChange,
 };
 
-/// A group keeps this many examples: its earliest.
+/// A group keeps this many examples: its earliest that have not expired.
 pub const MAX_EXAMPLE_COUNT: usize = 3;
 /// Each route and channel has its own quota, so a frequent difference cannot displace a rare one
 /// elsewhere.
@@ -18,6 +18,9 @@ const MAX_GROUP_COUNT_PER_CHANNEL: usize = 96;
 const MAX_GROUP_COUNT: usize = 4096;
 /// With more groups than this, new examples keep their values but not their [`Evidence`].
 const MAX_GROUP_COUNT_WITH_EVIDENCE: usize = 256;
+
+/// Replaces each value of a capture that retention has purged.
+pub(crate) const EXPIRED_VALUE: &str = "(expired)";
 
 /// What the differences of a group have in common.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -78,6 +81,14 @@ pub struct Example {
     pub evidence: Option<Arc<Evidence>>,
 }
 
+impl Example {
+    /// Whether retention has removed its values.
+    pub fn is_expired(&self) -> bool {
+        let values = [&self.production, &self.control, &self.candidate];
+        values.iter().any(|value| value.as_deref() == Some(EXPIRED_VALUE))
+    }
+}
+
 /// Groups, sorted by key. Past a limit, new fields are counted under the field [`OVERFLOW_KEY`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -107,6 +118,22 @@ impl DifferenceGroups {
                 occurrences: Occurrences::at(verdict.timestamp),
                 examples: vec![example],
             });
+        }
+    }
+
+    /// Removes the evidence and the values of the examples at or before `through`. Statuses stay, since
+    /// they identify their group.
+    pub(crate) fn expire_examples(&mut self, through: Timestamp) {
+        for group in &mut self.0 {
+            let is_status = group.get_status_change().is_some();
+            for example in group.examples.iter_mut().filter(|it| it.timestamp <= through) {
+                example.evidence = None;
+                let values = [&mut example.production, &mut example.control, &mut example.candidate];
+                for value in values.into_iter().flatten().filter(|_| !is_status) {
+                    *value = EXPIRED_VALUE.into();
+                }
+            }
+            group.sort_examples();
         }
     }
 
@@ -159,9 +186,12 @@ impl DifferenceGroup {
     fn merge(&mut self, other: Self) {
         self.occurrences.merge(&other.occurrences);
         self.examples.extend(other.examples);
-        self.examples.sort_by_key(|example| {
-            (example.evidence.is_none(), example.timestamp, example.capture_id)
-        });
+        self.sort_examples();
         self.examples.truncate(MAX_EXAMPLE_COUNT);
+    }
+
+    fn sort_examples(&mut self) {
+        self.examples
+            .sort_by_key(|it| (it.evidence.is_none(), it.is_expired(), it.timestamp, it.capture_id));
     }
 }

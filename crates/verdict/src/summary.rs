@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use shadowtee_capture::Timestamp;
 
 use crate::bounded_map::{MAX_KEY_COUNT, get_entry, limit_key, merge_counts};
+use crate::group::EXPIRED_VALUE;
 use crate::{
     Comparison, DelayHistogram, DifferenceGroups, InconclusiveReason, OVERFLOW_KEY, RaceSummary,
     RarePaths, RouteCost, RouteSummary, Side, Timeline, UncomparedEffects, UncomparedKind,
@@ -107,6 +108,15 @@ impl RunSummary {
         }
         self.add_rule_usage(&comparison.used_rules);
         self.add_schema_changes(&comparison.schema_changes);
+    }
+
+    /// Removes the values of the captures at or before `through`, which must be after the run's start.
+    /// A race has no timestamp, so each loses its values.
+    pub fn expire_values(&mut self, through: Timestamp) {
+        self.groups.expire_examples(through);
+        let races = self.race_checks.values_mut().flat_map(|checks| &mut checks.races);
+        let values = races.flat_map(|race| [&mut race.serial_value, &mut race.overlapped_value]);
+        values.flatten().for_each(|value| *value = EXPIRED_VALUE.into());
     }
 
     /// Counts one use of each rule in `rule_names`.

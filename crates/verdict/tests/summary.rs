@@ -134,6 +134,22 @@ fn a_route_counts_stages_rules_unreproduced_differences_and_inconclusive_fields(
 }
 
 #[test]
+fn an_expired_example_keeps_only_a_status_and_gives_way_to_a_later_one() {
+    let mut summary = RunSummary::default();
+    let list_values = |summary: &RunSummary| {
+        let examples = summary.groups.iter().flat_map(|group| &group.examples);
+        Vec::from_iter(examples.map(|example| example.candidate.clone().unwrap()))
+    };
+    (2..5).for_each(|index| summary.add(&build_comparison(index, "GET /a", Some("body.name"))));
+    summary.add(&build_comparison(2, "GET /b", Some("status")));
+    summary.expire_values(Timestamp(0) + Duration::from_secs(3));
+    assert_eq!(list_values(&summary), ["4", "(expired)", "(expired)", "2"]);
+    summary.add(&build_comparison(5, "GET /a", Some("body.name")));
+    assert_eq!(list_values(&summary), ["4", "5", "(expired)", "2"]);
+    assert_eq!(summary.groups.iter().next().unwrap().occurrences.count, 4);
+}
+
+#[test]
 fn a_migration_counts_once_and_other_uncompared_effects_are_summed() {
     let (mut part, mut summary) = (RunSummary::default(), RunSummary::default());
     part.add_uncompared_effect(Side::Candidate, UncomparedKind::MigrationData, "prices", 40);

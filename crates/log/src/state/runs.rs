@@ -334,6 +334,8 @@ impl ShardState {
             });
         }
         self.purged_through = self.purged_through.max(purge.through);
+        let runs = self.runs.values_mut().filter(|run| run.start < purge.through);
+        runs.for_each(|run| run.summary.expire_values(purge.through));
         self.catalog.purge(self.purged_through);
         self.gaps.untraced.purge(self.purged_through);
         self.gaps.unreported.purge(self.purged_through);
