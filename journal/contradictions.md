@@ -31,6 +31,6 @@ where one page was simply wrong, that page changed.
 | 23 | Every refused destination is listed; only 4,096 are | Every attempt is counted, and fails the gate | `sandbox.md` says that, which is what P2 promises. |
 | 24 | Each refusal is a mismatch; a wrongly matched call never is | A 501 from a declared origin is compared as a call | `sandbox.md` separates the two. |
 | 25 | No limit affects a user's call; the proxy ends a silent stream | It does so with copying off too | `grpc.md` separates the limits of copies from the proxy's timeout. |
-| 26 | All three protocols are replayed; a binary Connect call over `GET` is not | Its message is tokenized as text | The promise stays: PAGES-5. |
+| 26 | All three protocols are replayed; a binary Connect call over `GET` is not | Its message was tokenized as text | Fixed, unless the message is compressed ([PAGES-5](bugs/pages-5-binary-connect-query.md)). |
 | 27 | Every password is redacted; a rule can keep one | A draft redacts by name, and `policy check` fails on such a rule | `setup.md` says so. |
 | 28 | Only the decisions are stored unmasked; a draft keeps more | It also keeps typed keys, amounts and times | The tutorial tells the reader to review those too. |

@@ -89,7 +89,7 @@ impl Call {
         Ok(Some(status))
     }
 
-    fn encode_body(&self, format: BodyFormat, body: &[u8]) -> Result<Vec<u8>> {
+    pub(super) fn encode_body(&self, format: BodyFormat, body: &[u8]) -> Result<Vec<u8>> {
         let (mut json, mut output) = (Jiter::new(body), Vec::with_capacity(body.len() + 8));
         let mut write_message = |json: &mut Jiter| {
             let mut write_content = |output: &mut Vec<u8>| {

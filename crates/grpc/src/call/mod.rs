@@ -5,6 +5,7 @@ mod decode;
 mod encode;
 mod frames;
 mod metadata;
+mod query;
 mod status;
 mod turns;
 
@@ -35,6 +36,7 @@ pub struct Call {
     method: Option<Method>,
     /// `None` for a unary Connect or Twirp call, whose body is one message without a frame.
     protocol: Option<RpcProtocol>,
+    has_binary_query: bool,
 }
 
 /// How the messages of one body are written.
@@ -60,6 +62,7 @@ impl Call {
             decompress,
             method,
             protocol,
+            has_binary_query: protocol.is_none() && query::has_binary_message(request),
         })
     }
 

@@ -70,6 +70,7 @@ impl<'a> Walker<'a> {
                 output.push('=');
                 let start = output.len();
                 if decode_plain_words(value, dialect, &mut decoded)
+                    && walker.find_query_call(field, name, value).is_none()
                     && walker.try_queue_value(field, &decoded, &mut batch, output)? == Some(true)
                 {
                     memchr::memchr_iter(b'+', value.as_bytes())

@@ -8,7 +8,7 @@ use super::body::check_masked_size;
 use super::coding::decode_content;
 use super::header::Message;
 use crate::error::Result;
-use crate::policy::{Cursor, KeyKind, Step};
+use crate::policy::{Cursor, KeyKind, Step, Version};
 use crate::walker::{Walker, may_be_json};
 use crate::{Action, Policy};
 
@@ -82,7 +82,14 @@ impl<'a> Walker<'a> {
         }
     }
 
-    /// Masks the `value` of the query parameter `name` if it is the JSON message of a Connect call.
+    /// Returns the Connect call whose message is the `value` of the query parameter `name`.
+    pub(super) fn find_query_call(&self, cursor: Cursor<'a>, name: &str, value: &str) -> Option<Call> {
+        let call = self.query_call.as_ref().filter(|_| name == "message")?;
+        let is_binary = call.has_binary_query() && self.tokenizer.version >= Version::V8;
+        ((is_binary || may_be_json(value)) && !self.is_redacted(cursor)).then(|| call.clone())
+    }
+
+    /// Masks the `value` of the query parameter `name` if it is the message of a Connect call.
     pub(super) fn mask_query_message(
         &mut self,
         cursor: Cursor<'a>,
@@ -90,14 +97,15 @@ impl<'a> Walker<'a> {
         value: &str,
         output: &mut String,
     ) -> Result<bool> {
-        let call = self.query_call.as_ref().filter(|_| name == "message" && may_be_json(value));
-        match call.filter(|_| !self.is_redacted(cursor)) {
-            Some(call) => {
-                let document = call.decode_json_request(value)?;
-                self.write_decoded_json(cursor, &document, output).map(|()| true)
-            }
-            None => Ok(false),
+        let Some(call) = self.find_query_call(cursor, name, value) else { return Ok(false) };
+        if may_be_json(value) {
+            self.write_decoded_json(cursor, &call.decode_json_request(value)?, output)?;
+        } else {
+            let mut json = String::new();
+            self.write_decoded_json(cursor, &call.decode_binary_query(value)?, &mut json)?;
+            output.push_str(&call.encode_binary_query(&json)?);
         }
+        Ok(true)
     }
 
     fn push_details(

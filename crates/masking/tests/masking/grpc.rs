@@ -1,5 +1,7 @@
 //! gRPC calls, and the descriptor sets of a policy.
 
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use protox::prost_reflect::DynamicMessage;
 use protox::prost_reflect::prost::Message;
 use shadowtee_capture::{DropReason, Response};
@@ -96,6 +98,29 @@ fn the_keys_of_a_map_in_json_are_tokenized() {
     );
     let masked = Shop::create(PROTO).create_masker("").mask_exchange(Direction::Inbound, &exchange);
     assert_eq!(masked.unwrap().request.body, expected);
+}
+
+#[test]
+fn a_binary_message_in_a_query_is_masked_like_a_body() {
+    let (shop, headers) = (Shop::create(PROTO), [("content-type", "application/proto")]);
+    let mut masker = shop.create_masker(
+        "shared.keep = ['query.encoding', 'query.base64', 'query.message.zq_xjv7_kwp', 'body.zq_xjv7_kwp']",
+    );
+    let format_target = |message: &[u8]| {
+        format!("/shop.Shop/Get?encoding=proto&base64=1&message={}", URL_SAFE_NO_PAD.encode(message))
+    };
+    let mut mask_request = |start_line: &str, headers: &[(&str, &str)], body: &[u8]| {
+        let exchange = build_exchange(start_line, headers, body);
+        masker.mask_exchange(Direction::Inbound, &exchange).map(|masked| masked.request)
+    };
+    let message = &shop.body[5..];
+    let masked_post = mask_request("POST /shop.Shop/Get", &headers, message).unwrap();
+    let call = shop.load_policy("").unwrap().detect_call(&masked_post).unwrap();
+    let expected = call.encode_request(&masked_post).unwrap().body;
+    let masked_get = mask_request(&format!("GET {}", format_target(message)), &[], b"").unwrap();
+    assert_eq!(masked_get.target, format_target(&expected));
+    let error = mask_request(&format!("GET {}", format_target(&message[..3])), &[], b"").unwrap_err();
+    assert_eq!(error.reason, DropReason::Undecodable);
 }
 
 #[test]
