@@ -2,14 +2,18 @@
 that a token spoils the verdict."""
 
 import json
+import subprocess
 import time
 
 from deployment import Deployment, HarnessError
 
+STORED_VALUE = "plantedsegment"
 SERVICE_TEMPLATE = r"""
-import http.server, json, sys
+import http.server, json, os, signal, sys
 
 ACCEPTED_VALUES = %s
+if os.path.exists(os.path.join(os.path.dirname(__file__), "blocks_start")):
+    signal.pause()
 
 
 class Handler(http.server.BaseHTTPRequestHandler):
@@ -49,3 +53,26 @@ def record_spoiled_run(deployment, requests):
     time.sleep(0.5)
     deployment.run_command("run", "stop", "--wait")
     print("verdicts:", deployment.count_verdicts(1))
+
+
+def create_stored_value_deployment():
+    """Return a deployment in which `calibrate` tests a column that has `STORED_VALUE`."""
+    schema = f"""CREATE TABLE users (id int PRIMARY KEY, segment text);
+        INSERT INTO users VALUES (1, '{STORED_VALUE}');"""
+    policy = '[inbound."POST /orders"]\n[table.users]\nkeep = ["id"]\n'
+    return create_deployment(policy, ["express"], has_database=True, schema=schema)
+
+
+def start_experiment(deployment):
+    """Return a `calibrate` process whose first experiment lasts until its service's start times out."""
+    record_spoiled_run(deployment, [("/orders", {"tier": "express"})] * 4)
+    if paths := list_files_with_value(deployment):
+        raise HarnessError(f"{paths} have the unmasked value before `calibrate`")
+    (deployment.directory / "service" / "blocks_start").touch()
+    return deployment.start_process([deployment.binary, "calibrate"])
+
+
+def list_files_with_value(deployment):
+    command = ["grep", "-rlFa", "--devices=skip", STORED_VALUE, "data"]
+    result = subprocess.run(command, cwd=deployment.directory, capture_output=True, text=True)
+    return result.stdout.split()

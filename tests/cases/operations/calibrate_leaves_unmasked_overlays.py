@@ -9,29 +9,15 @@ and SIGTERM. Nothing removes an earlier one, and teardown.rs `SUBDIRECTORIES` la
 """
 
 import signal
-import subprocess
 
-from calibration import create_deployment, record_spoiled_run
+from calibration import create_stored_value_deployment, list_files_with_value, start_experiment
 from deployment import IS_CONTROL, run_check, wait_until
 from operator_tools import stop_all_nodes
 
-STORED_VALUE = "plantedsegment"
-SCHEMA = f"CREATE TABLE users (id int PRIMARY KEY, segment text); INSERT INTO users VALUES (1, '{STORED_VALUE}');"
-POLICY = '[inbound."POST /orders"]\n[table.users]\nkeep = ["id"]\n'
-
-
-def list_files_with_value(deployment):
-    command = ["grep", "-rlFa", "--devices=skip", STORED_VALUE, "data"]
-    return subprocess.run(
-        command, cwd=deployment.directory, capture_output=True, text=True
-    ).stdout.split()
-
 
 def check_cleanup():
-    with create_deployment(POLICY, ["express"], has_database=True, schema=SCHEMA) as deployment:
-        record_spoiled_run(deployment, [("/orders", {"tier": "express"})] * 4)
-        print("files with the value before `calibrate`:", list_files_with_value(deployment))
-        process = deployment.start_process([deployment.binary, "calibrate"])
+    with create_stored_value_deployment() as deployment:
+        process = start_experiment(deployment)
         wait_until(lambda: list_files_with_value(deployment), "an experiment", 120)
         process.send_signal(signal.SIGINT if IS_CONTROL else signal.SIGHUP)
         process.wait(60)
