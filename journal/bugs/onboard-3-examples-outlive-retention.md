@@ -10,6 +10,9 @@
 
 **Not fixed.** Names of fields, tables and refused destinations stay until `run delete`.
 
+The first attempt changed the existing command. The format test then failed: a node that applied an old entry again lost values that its release had kept. So this is a new command, in entries of version 6.
+An upgraded log removes earlier values at its next purge.
+
 **Test.** `runbook/report_examples_outlive_retention.py`, `an_expired_example_keeps_only_a_status_and_gives_way_to_a_later_one`.
 
 **Cost.** An old run's report has counts and fields without values. A live run that is older than retention loses its races' values at the next purge.

@@ -14,8 +14,9 @@ use crate::{ActiveDictionary, ExitReport, PartitionId, RetiredProducers, TimeRan
 /// The first byte of an entry, which continues with a postcard-encoded [`Command`] and a batch.
 /// From version 2, a commit's summary has a version of its own. Version 3 adds splits and tiering,
 /// and an append is followed by [`AppendHeader::last_split_time`]. Version 4 adds the kill switch, and
-/// version 5 [`Management::DividePartitions`] and a second frame for a commit's attachments.
-const ENTRY_VERSION: u8 = 5;
+/// version 5 [`Management::DividePartitions`] and a second frame for a commit's attachments. Version 6 adds
+/// the purge that expires examples.
+const ENTRY_VERSION: u8 = 6;
 
 /// A change to a shard. It carries every time and setting that it depends on, so replicas with
 /// different clocks or configurations still agree.
@@ -26,7 +27,8 @@ pub(crate) enum Command {
     Tick(Tick),
     Commit(Box<EncodedCommit>),
     Manage(Management),
-    Purge(Purge),
+    /// The purge of entries before version 6, which leaves the values in the runs' summaries.
+    PurgeCaptures(Purge),
     /// Without content, it only lowers the expiry of a stored dictionary.
     AddDictionary(ActiveDictionary, Bytes),
     /// Removes the dictionaries that expired at or before this timestamp.
@@ -35,6 +37,7 @@ pub(crate) enum Command {
     ReportExit(Box<ExitReport>),
     Split(Box<SplitStep>),
     Tier(Box<TierChange>),
+    Purge(Purge),
 }
 
 /// Advances a shard's time.

@@ -55,6 +55,7 @@ def test_case(cluster):
         time.sleep(1)
         verdicts = cluster.list_verdicts()
         small_count = sum("small" in verdict["headers"]["x-request-id"] for verdict in verdicts)
+    print(f"{deadline - time.monotonic():.0f} s of the timeout remain")
     cluster.count_outcomes()
     output = cluster.read_node_output("worker", "worker-1")
     print(f"the partition started {output.count('replaying from')} times")

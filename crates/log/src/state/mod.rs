@@ -141,6 +141,7 @@ impl ShardState {
             }
             Command::Commit(commit) => self.apply_commit(&commit).map(Applied::Commit),
             Command::Manage(change) => self.apply_management(change).map(|()| Applied::Done),
+            Command::PurgeCaptures(purge) => self.purge_captures(purge).map(|()| Applied::Done),
             Command::Purge(purge) => self.apply_purge(purge).map(|()| Applied::Done),
             Command::Split(step) => self.apply_split_step(*step).map(|()| Applied::Done),
             Command::Tier(change) => self.apply_tier_change(*change).map(|()| Applied::Done),

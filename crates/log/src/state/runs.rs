@@ -321,6 +321,13 @@ impl ShardState {
     }
 
     pub(super) fn apply_purge(&mut self, purge: Purge) -> Result<(), String> {
+        self.purge_captures(purge)?;
+        let runs = self.runs.values_mut().filter(|run| run.start < self.purged_through);
+        runs.for_each(|run| run.summary.expire_values(self.purged_through));
+        Ok(())
+    }
+
+    pub(super) fn purge_captures(&mut self, purge: Purge) -> Result<(), String> {
         let counted_ranges = purge.counts.iter().map(|(ranges, _)| *ranges);
         if !counted_ranges.eq(self.get_purged_ranges(purge.through)) {
             return Err("a run changed after the leader counted its captures".into());
@@ -334,8 +341,6 @@ impl ShardState {
             });
         }
         self.purged_through = self.purged_through.max(purge.through);
-        let runs = self.runs.values_mut().filter(|run| run.start < purge.through);
-        runs.for_each(|run| run.summary.expire_values(purge.through));
         self.catalog.purge(self.purged_through);
         self.gaps.untraced.purge(self.purged_through);
         self.gaps.unreported.purge(self.purged_through);

@@ -90,7 +90,7 @@ fn explain_masked_inputs(report: &Report) -> Option<Markup> {
             "value was not tested: "
             @for (index, fields) in listed.chunk_by(|left, right| left.0 == right.0).enumerate() {
                 @if index > 0 { ", " }
-                (fields[0].0) " (" (render_names(fields.iter().map(|field| field.1))) ")"
+                (fields[0].0) @if fields.len() == 1 { " (field " } @else { " (fields " } (render_names(fields.iter().map(|field| field.1))) ")"
             }
             @if !omitted.is_empty() { " and " (format_quantity(omitted.len() as u64, "more field")) } "."
         }

@@ -98,7 +98,7 @@ fn the_first_page_is_dated_and_has_acceptances_and_untested_inputs_but_no_settin
         "Issued 2027-01-07 12:00:00 UTC",
         "Too few requests had a clear result on GET /orders/{id}. A route needs one for at least 10 requests, and for 90.00% of its requests.",
         "Accepted by a rule: Tips",
-        "was not tested: POST /checkout (delivery_mode), ",
+        "was not tested: POST /checkout (field delivery_mode), ",
     ] {
         assert!(page.contains(expected), "no {expected} in {page}");
     }
