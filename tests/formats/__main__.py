@@ -18,10 +18,10 @@ from .writer import STATE_NAMES, write_fixture
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 # What `apply` makes of the key and policy of each fixture with an earlier masking algorithm.
 UPGRADED_FINGERPRINTS = {
-    "042a1236c50d4e4fa7166398709c4c55": "872f0b25a16d881be050b6d0e817782f",
-    "cd051a32c7746584577ef30528955a49": "c8366288e945268db0ddbfd77e54d5cf",
-    "b9a95dbe9c737cd69f2281b7dfe9065c": "6e5fa28ae8eb453fb1f6f916906bcd83",
-    "8310a2515dbfa0413951a214435c754f": "148c26da57376c017b661aea09177a4b",
+    "042a1236c50d4e4fa7166398709c4c55": "06fb5c04a3db77c572de3b5f5a901889",
+    "cd051a32c7746584577ef30528955a49": "b05965ea122b674b3d517988f6dcf8f2",
+    "b9a95dbe9c737cd69f2281b7dfe9065c": "d9a8d8556f71d85bf7954381029a9d98",
+    "8310a2515dbfa0413951a214435c754f": "5f98569abbb6e708319aa9c2d69da82a",
 }
 
 

@@ -128,7 +128,8 @@ impl DifferenceGroups {
             let is_status = group.get_status_change().is_some();
             for example in group.examples.iter_mut().filter(|it| it.timestamp <= through) {
                 example.evidence = None;
-                let values = [&mut example.production, &mut example.control, &mut example.candidate];
+                let values =
+                    [&mut example.production, &mut example.control, &mut example.candidate];
                 for value in values.into_iter().flatten().filter(|_| !is_status) {
                     *value = EXPIRED_VALUE.into();
                 }
@@ -191,7 +192,8 @@ impl DifferenceGroup {
     }
 
     fn sort_examples(&mut self) {
-        self.examples
-            .sort_by_key(|it| (it.evidence.is_none(), it.is_expired(), it.timestamp, it.capture_id));
+        self.examples.sort_by_key(|it| {
+            (it.evidence.is_none(), it.is_expired(), it.timestamp, it.capture_id)
+        });
     }
 }

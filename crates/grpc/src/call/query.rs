@@ -10,7 +10,8 @@ use crate::{Document, Result};
 
 pub(super) fn has_binary_message(request: &Request) -> bool {
     let pairs = || request.query().unwrap_or_default().split('&');
-    let is_compressed = |pair: &str| pair.strip_prefix("compression=").is_some_and(|it| it != "identity");
+    let is_compressed =
+        |pair: &str| pair.strip_prefix("compression=").is_some_and(|it| it != "identity");
     ["encoding=proto", "base64=1"].iter().all(|expected| pairs().any(|pair| pair == *expected))
         && !pairs().any(is_compressed)
 }
@@ -30,7 +31,8 @@ impl Call {
     pub fn decode_binary_query(&self, value: &str) -> Result<Document> {
         let bytes = URL_SAFE_NO_PAD.decode(value.trim_end_matches('='));
         let bytes = bytes.map_err(|_| CodecError::Invalid("Base64 of the query's message"))?;
-        let (type_index, mut document) = (self.get_query_format().payload.type_index, Document::default());
+        let (type_index, mut document) =
+            (self.get_query_format().payload.type_index, Document::default());
         self.schema.decode_message(type_index, &bytes, &mut document).map(|()| document)
     }
 

@@ -83,7 +83,12 @@ impl<'a> Walker<'a> {
     }
 
     /// Returns the Connect call whose message is the `value` of the query parameter `name`.
-    pub(super) fn find_query_call(&self, cursor: Cursor<'a>, name: &str, value: &str) -> Option<Call> {
+    pub(super) fn find_query_call(
+        &self,
+        cursor: Cursor<'a>,
+        name: &str,
+        value: &str,
+    ) -> Option<Call> {
         let call = self.query_call.as_ref().filter(|_| name == "message")?;
         let is_binary = call.has_binary_query() && self.tokenizer.version >= Version::V8;
         ((is_binary || may_be_json(value)) && !self.is_redacted(cursor)).then(|| call.clone())

@@ -107,7 +107,10 @@ fn a_binary_message_in_a_query_is_masked_like_a_body() {
         "shared.keep = ['query.encoding', 'query.base64', 'query.message.zq_xjv7_kwp', 'body.zq_xjv7_kwp']",
     );
     let format_target = |message: &[u8]| {
-        format!("/shop.Shop/Get?encoding=proto&base64=1&message={}", URL_SAFE_NO_PAD.encode(message))
+        format!(
+            "/shop.Shop/Get?encoding=proto&base64=1&message={}",
+            URL_SAFE_NO_PAD.encode(message)
+        )
     };
     let mut mask_request = |start_line: &str, headers: &[(&str, &str)], body: &[u8]| {
         let exchange = build_exchange(start_line, headers, body);
@@ -119,7 +122,8 @@ fn a_binary_message_in_a_query_is_masked_like_a_body() {
     let expected = call.encode_request(&masked_post).unwrap().body;
     let masked_get = mask_request(&format!("GET {}", format_target(message)), &[], b"").unwrap();
     assert_eq!(masked_get.target, format_target(&expected));
-    let error = mask_request(&format!("GET {}", format_target(&message[..3])), &[], b"").unwrap_err();
+    let error =
+        mask_request(&format!("GET {}", format_target(&message[..3])), &[], b"").unwrap_err();
     assert_eq!(error.reason, DropReason::Undecodable);
 }
 

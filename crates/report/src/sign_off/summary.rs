@@ -37,7 +37,8 @@ pub(super) fn render_summary(report: &Report) -> Markup {
 /// Explains the main difference, with the values of its first example if they are short.
 fn explain_finding(report: &Report, finding: &Finding) -> Markup {
     let (group, other_route_count) = (finding.main_group(), finding.count_routes() as u64 - 1);
-    let example = group.examples.first().filter(|it| group.status_change.is_none() && !it.is_expired());
+    let example =
+        group.examples.first().filter(|it| group.status_change.is_none() && !it.is_expired());
     let values = example.and_then(|example| {
         let reference = example.control.as_ref().or(example.production.as_ref())?;
         let masked_values =
