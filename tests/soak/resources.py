@@ -42,7 +42,7 @@ def measure_usage(supervisor_id: int, data_directory: Path) -> Usage:
 
 
 def find_peak_usage(samples: list[Usage]) -> Usage:
-    """Return the largest value of each figure, since one sample depends on the node's work just then."""
+    """Return each figure's largest value. One sample depends on what its node was doing."""
 
     def find_peaks(figures: list[dict[str, int]]) -> dict[str, int]:
         roles = set().union(*figures)
