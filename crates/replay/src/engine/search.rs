@@ -305,7 +305,7 @@ impl StateSearch {
 
     /// A lesser rank is better. A transaction that is only similar to the control's, and shares no value
     /// with the request, is probably another's.
-    fn rank_attempt(&self, attempt: &Attempt) -> (usize, u8, bool, Reverse<usize>, usize) {
+    fn rank_attempt(&self, attempt: &Attempt) -> (usize, u8, bool, Reverse<usize>, usize, usize) {
         let CommitMatch { indexes, differing_fields, has_unmatched_write, .. } = &attempt.commits;
         let is_ranked = self.ranking.iter().any(|entry| indexes.contains(&entry.0));
         let class = match () {
@@ -322,6 +322,8 @@ impl StateSearch {
             !attempt.is_reproduced(),
             Reverse(commit_count),
             differing_fields.len(),
+            // An equal transaction after the response is likelier a later request's.
+            indexes.iter().filter(|&&index| index >= self.latest).count(),
         )
     }
 

@@ -54,6 +54,8 @@ pub(in crate::engine) struct SessionAttachments {
     pub committed: Vec<Attachment>,
     /// The requests whose verdicts other partitions have not committed yet, in order.
     pub uncommitted: Vec<Rc<EarlyResult>>,
+    /// Whether the run has dropped one of them.
+    pub has_gap: bool,
 }
 
 impl Engine {
@@ -86,7 +88,9 @@ impl Engine {
             return Ok(found);
         }
         for chunk in committed_requests {
-            found.committed.extend(fetch_committed(&self.context, chunk).await?.1);
+            let (verdict_count, attachments) = fetch_committed(&self.context, chunk).await?;
+            found.has_gap |= verdict_count < chunk.len();
+            found.committed.extend(attachments);
         }
         Ok(found)
     }

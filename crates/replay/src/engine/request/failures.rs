@@ -17,6 +17,7 @@ use crate::context::RunContext;
 use crate::engine::Engine;
 use crate::engine::open_windows::OpenWindow;
 use crate::engine::pair::Execution;
+use crate::engine::pool::AllowedHistory;
 use crate::engine::production::MAX_PROBE_AGE;
 use crate::engine::search::View;
 
@@ -85,6 +86,25 @@ impl RequestReplay<'_> {
                 && !(is_timeout && has_stalled);
             return Ok((execution, open_window, has_failed));
         }
+    }
+
+    /// Returns a repetition of `best` without the candidate's failure, if that has one and does not recur. The session
+    /// would otherwise continue without the candidate's writes.
+    pub(super) async fn repeat_failed_outcome(
+        &mut self,
+        best: &super::Outcome,
+    ) -> Result<Option<super::Outcome>, ReplayError> {
+        let round = &best.execution.round;
+        if !round.candidate.has_failed() || round.control.has_failed() || self.revision.is_some() {
+            return Ok(None);
+        }
+        let execution = self.execute_again(&best.view, 0, AllowedHistory::Any).await?;
+        let other = self.assess_execution(best.view.clone(), execution).1;
+        if other.execution.round.candidate.has_failed() || other.distance > best.distance {
+            return Ok(None);
+        }
+        self.publish_committed_keys(&other);
+        Ok(Some(other))
     }
 }
 
