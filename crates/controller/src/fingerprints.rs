@@ -1,11 +1,15 @@
 //! Asks the log which fingerprint masked a range. Controllers that were restored or replaced lack
 //! the latest changes, so the log decides wherever it knows.
 
+use std::time::Instant;
+
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::Fingerprint;
 use shadowtee_log::{ActiveFingerprint, ShardHistory, ShardStatus, TimeRange};
+use shadowtee_rpc::Status;
 
 use crate::Controller;
+use crate::registry::AGENT_REPORT_TIME;
 
 /// What the log knows about the masking of a range.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,6 +69,22 @@ pub fn has_lost_fingerprint(shard: &ShardStatus, activation: ActiveFingerprint) 
 }
 
 impl Controller {
+    /// Whether it has settings that an agent may yet show to be outdated.
+    pub(crate) fn is_awaiting_agents(&self) -> bool {
+        self.group.read_state(|state| state.settings.is_some())
+            && self.registry.lock().is_awaiting_agents(Instant::now())
+    }
+
+    /// Waits until [`check_lost_policy`](Self::check_lost_policy) has heard the running agents.
+    pub(crate) async fn wait_for_agents(&self) -> Result<(), Status> {
+        while self.is_awaiting_agents() {
+            // This fails unless it is the leader.
+            self.read_state(|_| ()).await?;
+            tokio::time::sleep(AGENT_REPORT_TIME / 20).await;
+        }
+        Ok(())
+    }
+
     /// Fails if an agent has a later policy than the controllers, as after a restore of both them and the log.
     pub(crate) fn check_lost_policy(&self) -> Result<(), String> {
         let lost_time = self

@@ -123,8 +123,16 @@ impl Call {
         let (controller, agent_version) = (&self.controller, heartbeat.settings_version);
         let source = format!("agent {}", heartbeat.name);
         let result = controller.restore_kill_switch(heartbeat.disabled_version, &source).await;
+        let has_policy = agent_version > 0 || heartbeat.policy_time > Timestamp::default();
         controller.registry.lock().record_agent(heartbeat, Instant::now());
         result?;
+        // An agent without a cache would take a withdrawn policy or kill switch from restored controllers.
+        if !has_policy
+            && (controller.is_awaiting_agents() || controller.check_lost_policy().is_err())
+        {
+            // Only the leader may answer, since the agent would otherwise stay with this node.
+            return controller.read_state(|_| None).await;
+        }
         let get_other_settings = |state: &State| {
             state.settings.as_ref().filter(|active| active.version != agent_version).cloned()
         };
@@ -200,6 +208,7 @@ impl Call {
             || (controller.group.read_state(State::get_fingerprint_activation)).is_some_and(
                 |active| shards.iter().any(|shard| has_lost_fingerprint(shard, active)),
             );
+        let is_replaced = matches!(change, SettingsChange::Replace(_));
         if active_settings != Some(&expected) || has_lost_fingerprint {
             let closed_timestamp =
                 shards.iter().map(|shard| shard.health.closed).min().unwrap_or_default();
@@ -220,6 +229,7 @@ impl Call {
             };
             self.propose_audited(action, command).await?;
         }
+        controller.registry.lock().has_applied_settings |= is_replaced;
         // If the log is down, the reconciler does this later.
         if let Ok(shard) = controller.log.get_shard_status(ShardId(0)).await {
             _ = controller.synchronize_kill_switch(&[shard]).await;

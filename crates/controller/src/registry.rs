@@ -20,6 +20,11 @@ const MAX_RESTART_DELAY: Duration = Duration::from_secs(60);
 const EXPIRY_TIME: Duration = Duration::from_hours(1);
 /// The error with which the snapshot node exited is shown for this long, even if it runs again.
 const SNAPSHOT_ERROR_LIFETIME: Duration = Duration::from_secs(30);
+/// Every running agent has reported to a new leader after this time.
+pub const AGENT_REPORT_TIME: Duration = Duration::from_secs(2);
+/// A worker on which this many partitions have failed, and none has replayed since, gets none for `EXCLUSION_TIME`.
+const MAX_FAILED_START_COUNT: u32 = 2;
+const EXCLUSION_TIME: Duration = Duration::from_mins(10);
 const SNAPSHOT_NODE_NAME: &str = "snapshot node";
 const MAX_UNCLASSIFIED_FIELD_COUNT: usize = 1024;
 
@@ -49,10 +54,14 @@ pub struct Registry {
     last_failures: BTreeMap<(RunId, SlotRange), String>,
     unclassified_fields: BTreeMap<Fingerprint, BTreeSet<String>>,
     failures: BTreeMap<(RunId, SlotRange), Received<PartitionFailure>>,
+    /// The run of each worker's last failed partition, and how many have failed since one has replayed there.
+    failed_starts: BTreeMap<WorkerId, Received<(RunId, u32)>>,
+    /// Whether this leader has got the whole settings from `apply`.
+    pub has_applied_settings: bool,
     /// The first and last times of the current unbroken series of worker heartbeats. Silence from
     /// all workers at once may be this node's own outage, so only silence within a series counts.
     listening_period: Option<(Instant, Instant)>,
-    /// The time of the first [`Registry::prune`], which follows the election of this leader.
+    /// The time of the first [`Registry::prune`] or [`Registry::is_awaiting_agents`] after the election of this leader.
     started_at: Option<Instant>,
 }
 
@@ -77,6 +86,11 @@ impl Registry {
         let fingerprint = active.settings.policy.fingerprint;
         let others = agents.filter(|agent| agent.fingerprint.is_some_and(|it| it != fingerprint));
         others.map(|agent| agent.policy_time).max().filter(|&time| time > active.policy_time)
+    }
+
+    /// Whether an agent may yet report a policy or a kill switch that the controllers have lost.
+    pub fn is_awaiting_agents(&mut self, now: Instant) -> bool {
+        !self.has_applied_settings && now - *self.started_at.get_or_insert(now) < AGENT_REPORT_TIME
     }
 
     /// Records the `gateways` of one agent. Returns whether another gateway was reported recently.
@@ -173,12 +187,19 @@ impl Registry {
                         PartitionFailure { assignment, attempt_count, reason: reason.clone() };
                     self.failures.insert(key, Received { at: now, content });
                     self.last_failures.insert(key, reason.clone());
+                    let previous = self.failed_starts.get(&heartbeat.worker);
+                    let content = (assignment.run, previous.map_or(0, |it| it.content.1) + 1);
+                    self.failed_starts
+                        .insert(heartbeat.worker.clone(), Received { at: now, content });
                 }
                 PartitionPhase::Replaying | PartitionPhase::Finished if is_newer => {
                     drop(self.failures.remove(&key))
                 }
                 _ => {}
             }
+        }
+        if heartbeat.partitions.iter().any(|it| matches!(it.phase, PartitionPhase::Replaying)) {
+            self.failed_starts.remove(&heartbeat.worker);
         }
         self.workers
             .insert(heartbeat.worker.name.clone(), Received { at: now, content: heartbeat });
@@ -193,6 +214,7 @@ impl Registry {
         self.restarts.retain(|_, restarts| now - restarts.at < EXPIRY_TIME);
         self.snapshot_node.take_if(|node| now - node.at >= EXPIRY_TIME);
         self.failures.retain(|&(run, _), _| is_running(run));
+        self.failed_starts.retain(|_, it| is_running(it.content.0) && now - it.at < EXCLUSION_TIME);
     }
 
     /// Forgets the last failures of the runs for which `is_needed` is false.
@@ -200,11 +222,17 @@ impl Registry {
         self.last_failures.retain(|&(run, _), _| is_needed(run));
     }
 
-    /// Returns the workers that can take a partition.
+    /// Returns the workers that can take a partition. It omits those that cannot start one, as with an old key,
+    /// unless none can.
     pub fn list_available_workers(&self, now: Instant) -> Vec<&WorkerId> {
         let workers =
             self.workers.values().filter(|worker| now - worker.at < HEARTBEAT_TIMEOUT / 2);
-        workers.map(|worker| &worker.content.worker).collect()
+        let (excluded, others): (Vec<_>, Vec<_>) =
+            workers.map(|worker| &worker.content.worker).partition(|worker| {
+                let failures = self.failed_starts.get(worker);
+                failures.is_some_and(|it| it.content.1 >= MAX_FAILED_START_COUNT)
+            });
+        if others.is_empty() { excluded } else { others }
     }
 
     /// Returns how many partitions the workers have processors and memory for.
@@ -304,6 +332,30 @@ mod tests {
         record(&mut registry, &b, json!([]), start + Duration::from_secs(60) + HEARTBEAT_TIMEOUT);
         assert!(registry.is_lost(&a));
         assert!(!registry.is_lost(&b));
+    }
+
+    #[test]
+    fn worker_whose_partitions_keep_failing_gets_none_while_another_is_available() {
+        let (a, b, now) = (build_worker("a", 1), build_worker("b", 1), Instant::now());
+        let mut registry = Registry::default();
+        let fail = |registry: &mut Registry, worker, epoch: u64| {
+            let assignment = json!({ "run": 1, "slots": SlotRange::ALL, "epoch": epoch });
+            let partition = json!({
+                "assignment": assignment, "phase": { "failed": "another key" }, "generations": [],
+                "is_over_quota": false,
+            });
+            record(registry, worker, json!([partition]), now);
+        };
+        record(&mut registry, &b, json!([]), now);
+        fail(&mut registry, &a, 1);
+        assert_eq!(registry.list_available_workers(now), [&a, &b]);
+        fail(&mut registry, &a, 2);
+        assert_eq!(registry.list_available_workers(now), [&b]);
+        (3..5).for_each(|epoch| fail(&mut registry, &b, epoch));
+        assert_eq!(registry.list_available_workers(now), [&a, &b]);
+        let restarted = build_worker("a", 2);
+        record(&mut registry, &restarted, json!([]), now);
+        assert_eq!(registry.list_available_workers(now), [&restarted]);
     }
 
     #[test]

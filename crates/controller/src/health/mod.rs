@@ -27,6 +27,8 @@ const MAX_SILENT_CLOSING_DELAY: Duration = Duration::from_secs(5);
 
 impl Controller {
     pub(crate) async fn get_status(&self) -> Result<ClusterStatus, Status> {
+        // The snapshot node loads its follower with the fingerprint in the status.
+        self.wait_for_agents().await?;
         self.collect_status(self.read_shards(), None).await
     }
 
