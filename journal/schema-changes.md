@@ -39,4 +39,4 @@ A truncation of the partition cannot be logged, since its rows may be in the def
 
 ## Not done
 
-Changed functions and views, renames, dropped constraints and new enum values still reload the server. A larger dropped partition ends the log until the next cut.
+Renames still reload the server. [Deferred steps](deferred-steps.md) later replaced the rule that each step must be right at once. A larger dropped partition ends the log until the next cut.

@@ -5,8 +5,8 @@
 - **Cause:** A table's `attribute_count` advanced only by the columns that the follower had added, so the gap in the column numbers remained forever.
 - **Fix:** A schema check that finds a higher count and no other difference catches up, and then stores that count. The stream has no value of the dropped
   column after that.
-- **Still true:** A new column before that check, which is at most 5 minutes later, makes the follower diverge
-  (`a_column_can_follow_one_that_was_added_and_dropped_unseen`). The catalog does not keep a dropped column's name. Comparing a row's transaction ID with that of the drop
-  was rejected: IDs are not in commit order, so it could silently store the former column's values.
 - **Tests:** `runbook/rolled_back_column_ends_later_change_log.py`.
 - **Cost:** That check reads production's catalog once more.
+- **Later fix:** The check that precedes a batch notices a higher count, and fields that no dump has are skipped. If a new column still follows an unseen one, and gets a value before the stream has passed
+  the dump, the log continues, since no generation has that column. The next cut reloads ([the design](../deferred-steps.md)).
+  The tests are `a_column_can_follow_one_that_was_added_and_dropped_unseen` and `a_generation_has_no_value_of_an_unseen_column_under_a_later_ones_name`.

@@ -7,8 +7,9 @@
 - **Fix:** A restarted node first uploads the intact records of its own copy, so it repeats nothing that its machine's readers have. For a successor
   on another machine, only a dropped table changes which transactions are logged. The writer marks that case, and the reader accepts every other
   migration. See [the decision](../lost-states.md).
-- **Still true:** If a table is dropped during a failover to another machine, a worker on the first machine ends the log. A generation follows within
-  `min_interval`.
 - **Tests:** `runbook/partition_during_crash_ends_states_of_worker.py`, `a_reader_that_is_ahead_of_the_durable_log_gets_no_transaction_twice`,
   `a_restarted_node_keeps_what_its_readers_have_although_a_table_is_dropped`.
 - **Cost:** After a crash, the node reads its open segments once more. A partition that is dropped while the node is down causes a generation.
+- **Later fix:** A successor logs the remaining changes of a dropped table, so both writers log the same transactions
+  (`a_reader_that_is_ahead_of_the_durable_log_continues_after_a_table_is_dropped`).
+- **Still true:** If a partition is dropped during a failover to another machine, a worker on the first machine ends the log. Its rows leave the root in a transaction that only the successor has.

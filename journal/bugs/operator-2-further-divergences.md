@@ -7,6 +7,6 @@
   entry but an index could be removed.
 - **Fix:** A required column without a value for the existing rows becomes `NOT NULL` at the next cut, after the stream has caught up. A parent's
   statement also covers its children, unless one masks the value differently. A removed foreign key is dropped.
-- **Still true:** `SET NOT NULL` on a column that the follower already has is a changed definition, and diverges.
 - **Tests:** `repeats_a_required_column_with_a_backfill`, `repeats_the_columns_of_an_inheritance_parent_and_drops_a_foreign_key`.
 - **Cost:** One optional field in the follower's state.
+- **Later fix:** [RECHECK-7](recheck-7-validated-check.md) replaces the special case for a required column.

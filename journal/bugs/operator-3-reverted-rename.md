@@ -5,7 +5,10 @@
   nothing was reported.
 - **Cause:** The stream has only names. An unknown one was taken for a dropped table's, since the schema had not changed.
 - **Fix:** A rename writes the table's row type. Before a name is ignored, the follower diverges if a followed table's row type is
-  as new as that change. It still misses a temporary name that it already ignores, and a rename back in a transaction that had its
+  as new as that change. That missed a temporary name that it already ignored, and a rename back in a transaction that had its
   ID before the change.
 - **Test:** `tests/cases/runbook/reverted_rename_loses_changes.py`
 - **Cost:** One query for each unknown name. Such a rename costs a reload, like any other.
+- **Later fix:** The follower stores the ID of each row type's last writer, and compares it for equality before it stores a batch in which it has skipped a change
+  (`a_rename_that_is_undone_ends_the_log_whatever_the_name_and_the_order_of_transaction_ids`). Each such batch costs one query.
+- **Still true:** A table that is created and filled under an ignored name, and is then renamed before the follower sees it, lacks those rows. Read from the code.

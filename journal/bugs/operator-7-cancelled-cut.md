@@ -5,6 +5,8 @@
   removed for them.
 - **Cause:** A cut starts its segment before the generation is registered, and removal knows only registered ones.
 - **Fix:** The scheduler remembers when its unregistered cuts began. Once their fingerprint is replaced, and no generation has it,
-  it deletes the segments from then on. A node that restarts in between forgets that, and the segment then stays until the
-  preceding generation expires.
+  it deletes the segments from then on. A node that restarted in between forgot that.
 - **Test:** `tests/cases/runbook/cancelled_cut_keeps_change_log.py`
+- **Later fix:** Nothing is remembered. At its start and at each new fingerprint, the active node reads the first checkpoint of each segment without a generation, and deletes the segments of a fingerprint that is
+  not active and has no snapshot in the log (`runbook/restarted_node_keeps_withdrawn_change_log.py`). That also covers another host's cut.
+- **Still true:** A node that is killed between a snapshot's upload and its registration leaves both. That looks like a generation which restored controllers have lost, and which must not be deleted.

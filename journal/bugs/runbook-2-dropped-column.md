@@ -9,3 +9,5 @@
   dropped a unique index and inserts a duplicate.
 - **Tests:** `runbook/dropped_column_turns_off_states.py`.
 - **Cost:** One subquery for each insert statement on such a table.
+- **Later fix:** Such a change of the schema causes a generation at once, and at most once in `min_interval`, so the table is stale only for one cut
+  (`cuts_at_once_for_an_incompatible_schema_but_only_once_in_the_minimum_interval`). Removing the index on the state server was rejected: its earlier states need it, as for `ON CONFLICT`.

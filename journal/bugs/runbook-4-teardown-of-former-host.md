@@ -7,7 +7,9 @@
   rejected as evidence: it has a host name, which differs between two containers on one volume.
 - **Later fix:** A slot that is confirmed beyond the host's stopped follower proves a takeover without the log nodes
   (`a_stopped_follower_knows_that_another_has_consumed_its_slot`).
-- **Still true:** If the former node was killed and the log nodes do not answer, `teardown` drops a slot that is not in use. A killed node's own slot can be ahead of its files
-  too, as during a load, and must not be left behind.
 - **Tests:** `runbook/teardown_of_former_snapshot_host.py`.
 - **Cost:** Up to 4 s if a log node accepts connections and no majority answers.
+- **Later fix:** A host records each position durably before it confirms it, and that of a slot which it creates. A slot beyond that is another host's, also after a kill
+  (`a_killed_follower_knows_that_another_has_consumed_its_slot`). It costs up to two small fsyncs a second, and production retains its WAL for about 0.5 s longer.
+- **Still true:** If production has written no WAL since the takeover, the later node is stopped and the log nodes do not answer, the former host drops the slot. Its own files and the slot are then
+  exactly as if nobody had taken over, and that slot must not be left behind.

@@ -82,8 +82,21 @@ pub enum SnapshotError {
 /// How a change in the stream differs from the follower's schema.
 #[derive(Debug)]
 pub enum SchemaConflict {
-    /// It is of an unknown relation, with this unquoted schema and name, in the transaction with this ID.
-    Relation((String, String), u32),
+    /// It is of an unknown relation, with this unquoted schema and name.
+    Relation((String, String)),
+    /// It has other columns than its table.
+    Columns {
+        /// The table's OID.
+        oid: u32,
+        /// The names of its fields that the table lacks.
+        unknown_names: Vec<String>,
+        /// The names of the table's columns that its new row lacks.
+        missing_names: Vec<String>,
+    },
+    /// It has a value that may be of a dropped column with the same name, as this text says.
+    DoubtfulValue(String),
+    /// The catalog shows a change that the follower may not have to repeat.
+    Catalog,
     /// The follower diverges for this reason, unless it can repeat a change of the schema.
     Mismatch(String),
 }

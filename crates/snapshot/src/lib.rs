@@ -28,6 +28,7 @@ pub use crate::follower::preconditions::{
 };
 pub use crate::follower::slot::{drop_slot, has_slot, is_slot_taken_over};
 pub use crate::follower::slot_records::drop_former_slots;
+pub use crate::follower::withdrawal::remove_withdrawn_segments;
 pub use crate::generator::Generator;
 pub use crate::kafka::read_kafka_topics;
 pub use crate::loss::LossDetector;

@@ -46,6 +46,10 @@ pub struct ScheduleInput<'a> {
     pub has_diverged: bool,
     /// [`Generator::has_new_schema`](crate::Generator::has_new_schema).
     pub has_new_schema: bool,
+    /// [`Generator::has_incompatible_schema`](crate::Generator::has_incompatible_schema).
+    pub has_incompatible_schema: bool,
+    /// The time since the last cut that a change of the schema caused, if this process has made one.
+    pub last_schema_cut_age: Option<Duration>,
     /// The time since the last cut that a divergence caused, if this process has made one.
     pub last_reload_age: Option<Duration>,
     /// Whether a generation is needed regardless of `min_interval`.
@@ -63,13 +67,15 @@ pub fn find_cut_reason(config: &SnapshotConfig, input: &ScheduleInput<'_>) -> Op
     let is_over_quota = |partition: &&PartitionStatus| {
         partition.is_over_quota && partition.generations.contains(&newest.id)
     };
-    let may_reload = input.last_reload_age.is_none_or(|age| age >= config.min_interval);
+    let [may_reload, may_cut_early] = [input.last_reload_age, input.last_schema_cut_age]
+        .map(|age| age.is_none_or(|age| age >= config.min_interval));
     match input.now.duration_since(newest.timestamp) {
         _ if input.lost_generation == Some(newest.id) => Some(CutReason::Loss),
         _ if input.is_requested => Some(CutReason::Request),
         age if age >= config.interval => Some(CutReason::Interval),
         // Every request loses its state until then, so only a repeated reload waits.
         _ if input.has_diverged && may_reload => Some(CutReason::Divergence),
+        _ if input.has_incompatible_schema && may_cut_early => Some(CutReason::Schema),
         age if age < config.min_interval => None,
         _ if input.has_new_schema => Some(CutReason::Schema),
         _ => input.partitions.iter().any(is_over_quota).then_some(CutReason::Quota),
@@ -128,6 +134,8 @@ mod tests {
                 partitions: vec![&partition],
                 has_diverged: reload.is_some(),
                 has_new_schema: false,
+                has_incompatible_schema: false,
+                last_schema_cut_age: None,
                 last_reload_age: reload.flatten().map(Duration::from_mins),
                 is_requested: false,
                 lost_generation: Some(GenerationId(2)),
@@ -141,6 +149,29 @@ mod tests {
         assert_eq!(find(210, FINGERPRINT, 2, Some(Some(10))), Some(CutReason::Divergence));
         assert_eq!(find(200 + 1439, FINGERPRINT, 2, None), None);
         assert_eq!(find(200 + 1440, FINGERPRINT, 2, None), Some(CutReason::Interval));
+    }
+
+    #[test]
+    fn cuts_at_once_for_an_incompatible_schema_but_only_once_in_the_minimum_interval() {
+        let (config, generations) = (SnapshotConfig::default(), create_generations());
+        let find = |has_incompatible_schema, last_cut_minutes: Option<u64>| {
+            let input = ScheduleInput {
+                now: to_timestamp(201),
+                fingerprint: FINGERPRINT,
+                generations: &generations,
+                partitions: Vec::new(),
+                has_diverged: false,
+                has_new_schema: true,
+                has_incompatible_schema,
+                last_schema_cut_age: last_cut_minutes.map(Duration::from_mins),
+                last_reload_age: None,
+                is_requested: false,
+                lost_generation: None,
+            };
+            find_cut_reason(&config, &input)
+        };
+        assert_eq!([find(false, None), find(true, Some(9))], [None; 2]);
+        assert_eq!([find(true, None), find(true, Some(10))], [Some(CutReason::Schema); 2]);
     }
 
     #[test]

@@ -44,6 +44,8 @@ const PARTIAL_PREFIX: &str = ".partial-";
 const FETCH_PREFIX: &str = ".fetch-";
 const FOLLOWER_DIRECTORY: &str = ".follower";
 const SLOT_MARKER_FILE: &str = ".slot";
+const SLOT_POSITION_FILE: &str = ".slot.position";
+const EMPTY_TABLES_FILE: &str = ".empty_tables";
 const SERVER_LOCK_FILE: &str = ".server.lock";
 /// Marks a snapshot whose original is on another machine.
 const FETCHED_MARKER_FILE: &str = "fetched";
@@ -339,9 +341,12 @@ impl SnapshotStore {
         self.remove_segments(|segment| plan.removes_segment(segment.timestamp))
     }
 
-    /// Deletes the segments of the change log that start at or after `timestamp`.
-    pub fn remove_segments_from(&self, timestamp: Timestamp) -> Result<()> {
-        self.remove_segments(|segment| segment.timestamp >= timestamp)
+    /// Deletes the segments of the change log that start at one of `timestamps`.
+    pub fn remove_segments_at(
+        &self,
+        timestamps: &std::collections::BTreeSet<Timestamp>,
+    ) -> Result<()> {
+        self.remove_segments(|segment| timestamps.contains(&segment.timestamp))
     }
 
     /// Deletes the fetched copies, complete or not, of snapshots that have left `generations`, the
@@ -408,6 +413,7 @@ impl SnapshotStore {
             FOLLOWER_DIRECTORY,
             SLOT_MARKER_FILE,
             SERVER_LOCK_FILE,
+            EMPTY_TABLES_FILE,
             ".cut-",
         ];
         let is_snapshot = name.split_once("Z-").is_some_and(|(time, checksum)| {
@@ -422,6 +428,16 @@ impl SnapshotStore {
     /// Returns where the masked follower keeps its cluster.
     pub fn get_follower_directory(&self) -> PathBuf {
         self.get_database_entry(FOLLOWER_DIRECTORY)
+    }
+
+    /// Returns the file that says how far this host has moved the follower's replication slot.
+    pub fn get_slot_position_path(&self) -> PathBuf {
+        self.get_database_entry(SLOT_POSITION_FILE)
+    }
+
+    /// Returns the file that says which tables `empty_tables` has matched.
+    pub fn get_empty_tables_path(&self) -> PathBuf {
+        self.get_database_entry(EMPTY_TABLES_FILE)
     }
 
     /// Whether production may have the follower's replication slot. Earlier releases have only the

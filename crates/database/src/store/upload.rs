@@ -1,6 +1,6 @@
 //! Creates and deletes the [durable copies](super::replicas) of snapshots.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use shadowtee_cluster::Generation;
 use shadowtee_log::{FILE_BLOCK_BYTES, FileClient, FileError, LogClient};
 use shadowtee_overlay::PathContext;
 
+use super::change_log::{Segment, list_replicated_segments};
 use super::removal::RemovalPlan;
 use super::replicas::ReplicaName;
 use super::{MANIFEST_FILE, Snapshot, SnapshotStore};
@@ -164,10 +165,28 @@ impl SnapshotUploader {
             .await?)
     }
 
-    /// Like [`SnapshotStore::remove_segments_from`], for the log's copies.
-    pub async fn remove_segments_from(&self, timestamp: Timestamp) -> Result<()> {
+    /// Returns the timestamps of the snapshots that the log has whole, whether or not a generation names them.
+    pub async fn list_snapshot_timestamps(&self) -> Result<BTreeSet<Timestamp>> {
+        let files = self.client.list_files().await?.into_iter();
+        let files = files.filter(|(_, info)| info.state.is_sealed && !info.state.is_deleted());
+        let timestamps = files.filter_map(|(name, _)| match ReplicaName::parse(&name)? {
+            ReplicaName::Snapshot(timestamp) => Some(timestamp),
+            ReplicaName::Segment(_) => None,
+        });
+        Ok(timestamps.collect())
+    }
+
+    /// Returns the segments that the log or `store` has.
+    pub async fn list_all_segments(&self, store: &SnapshotStore) -> Result<BTreeSet<Segment>> {
+        let segments = list_replicated_segments(self.client.clone()).await?.into_iter();
+        let segments = segments.filter(|(_, info)| !info.state.is_deleted()).map(|it| it.0);
+        Ok(segments.chain(store.list_segments()?).collect())
+    }
+
+    /// Like [`SnapshotStore::remove_segments_at`], for the log's copies.
+    pub async fn remove_segments_at(&self, timestamps: &BTreeSet<Timestamp>) -> Result<()> {
         for (name, _) in self.client.list_files().await? {
-            if matches!(ReplicaName::parse(&name), Some(ReplicaName::Segment(it)) if it.timestamp >= timestamp)
+            if matches!(ReplicaName::parse(&name), Some(ReplicaName::Segment(it)) if timestamps.contains(&it.timestamp))
             {
                 self.client.delete_file(&name).await?;
             }

@@ -361,7 +361,7 @@ async fn repeats_new_checks_and_changed_grants() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn only_a_column_that_follows_an_unseen_one_ends_the_log() {
+async fn a_generation_has_no_value_of_an_unseen_column_under_a_later_ones_name() {
     let script = "SET ROLE app; CREATE TABLE accounts (id int PRIMARY KEY, removed int);
         ALTER TABLE accounts DROP removed; INSERT INTO accounts VALUES (1)";
     let mut followed = Followed::start(&find_system_programs(), script, KEEP_ALL_POLICY).await;
@@ -370,7 +370,11 @@ async fn only_a_column_that_follows_an_unseen_one_ends_the_log() {
     assert_eq!(count_rows_until_end(&mut followed, backfill).await, None);
     let redo = "ALTER TABLE accounts ADD discount int; UPDATE accounts SET discount = 30;
         ALTER TABLE accounts DROP discount; ALTER TABLE accounts ADD discount int DEFAULT 0";
-    assert_eq!(count_rows_until_end(&mut followed, redo).await, Some(0));
+    // No generation has the column, so the log is right for all of them.
+    assert_eq!(count_rows_until_end(&mut followed, redo).await, None);
+    reload_follower(&mut followed).await;
+    let shadow = followed.fixture.start_shadow_on(&followed.snapshot).await;
+    assert_eq!(shadow.query("TABLE accounts").await, "1|1|0");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -380,8 +384,7 @@ async fn the_log_ends_without_a_schema_check_when_two_tables_swap_their_names() 
     let mut followed = Followed::start(&find_system_programs(), script, KEEP_ALL_POLICY).await;
     let swap = "ALTER TABLE prices RENAME TO swapped; ALTER TABLE new_prices RENAME TO prices;
         ALTER TABLE swapped RENAME TO new_prices";
+    followed.read_through_now().await.unwrap();
     followed.production.batch_execute(swap).await.unwrap();
-    // The first batch after the check's interval of 1 s notices it.
-    tokio::time::sleep(Duration::from_secs(1)).await;
     assert_eq!(followed.read_through_now().await, None);
 }

@@ -26,6 +26,7 @@ mod policy;
 mod poolers;
 mod production;
 mod production_conflicts;
+mod random_migrations;
 mod redis_effects;
 mod redis_fixture;
 mod redis_snapshots;

@@ -68,6 +68,14 @@ async fn a_table_of_empty_tables_can_be_recreated_and_dropped() {
     followed.generator.stop().await.unwrap();
     followed.generator = Generator::start(followed.fixture.builder.clone()).await.unwrap();
     check_changes(&mut followed, &[create]).await;
+    followed.fixture.builder.create_snapshot().await.unwrap();
+
+    // A copy cannot tell a renamed table from one that the operator has forgotten.
+    followed.production.batch_execute("ALTER TABLE staging RENAME TO imports").await.unwrap();
+    let error = followed.fixture.builder.create_snapshot().await.unwrap_err();
+    assert_contains(&error.to_string(), "matches no table");
+    followed.production.batch_execute("DROP TABLE imports").await.unwrap();
+    followed.fixture.builder.create_snapshot().await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -83,7 +91,6 @@ async fn the_log_ends_without_a_schema_check_when_a_table_gets_its_first_child()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the log lacks the update")]
 async fn a_column_that_is_dropped_while_the_node_is_stopped_keeps_its_earlier_changes() {
     let mut followed = start_followed().await;
     followed.generator.stop().await.unwrap();
@@ -95,17 +102,97 @@ async fn a_column_that_is_dropped_while_the_node_is_stopped_keeps_its_earlier_ch
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the log has ended")]
 async fn a_column_can_follow_one_that_was_added_and_dropped_unseen() {
+    let changes = [
+        "ALTER TABLE customers ADD draft int; UPDATE customers SET draft = 1; ALTER TABLE customers DROP draft",
+        "ALTER TABLE customers ADD rank int; UPDATE customers SET rank = 1",
+    ];
     let mut followed = start_followed().await;
-    followed.commit("ALTER TABLE customers ADD draft int; ALTER TABLE customers DROP draft").await;
-    followed.commit("ALTER TABLE customers ADD rank int; UPDATE customers SET rank = 1").await;
+    for change in changes {
+        followed.commit(change).await;
+    }
+    check_changes(&mut followed, &[""]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_constraint_follows_the_rows_that_violate_it_and_precedes_no_later_one() {
+    let changes = [
+        "UPDATE orders SET total = NULL; UPDATE orders SET total = 1;
+         ALTER TABLE orders ALTER total SET NOT NULL, ADD CONSTRAINT small CHECK (total < 9)",
+        "INSERT INTO orders VALUES (3, 1, 1); DELETE FROM orders WHERE id = 3;
+         ALTER TABLE ONLY orders ADD CONSTRAINT single UNIQUE (total)",
+        "ALTER TABLE orders DROP CONSTRAINT single; INSERT INTO orders VALUES (3, 1, 1);
+         DELETE FROM orders WHERE id = 3; ALTER TABLE ONLY orders ADD CONSTRAINT single UNIQUE (total)",
+        "ALTER TABLE orders DROP CONSTRAINT small; UPDATE orders SET total = 10",
+    ];
+    check_changes(&mut start_followed().await, &changes).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rename_that_is_undone_ends_the_log_whatever_the_name_and_the_order_of_transaction_ids() {
+    let mut followed = start_followed().await;
+    followed.commit("CREATE TABLE staging (id int PRIMARY KEY); INSERT INTO staging VALUES (1); DROP TABLE staging").await;
+    let script = "ALTER TABLE customers RENAME TO staging; INSERT INTO staging VALUES (2);
+        ALTER TABLE staging RENAME TO customers";
+    assert_eq!(count_rows_until_end(&mut followed, script).await, Some(0));
+
+    reload_follower(&mut followed).await;
+    let older = followed.fixture.production.connect().await;
+    older.batch_execute("BEGIN; SELECT txid_current()").await.unwrap();
+    let script = "ALTER TABLE customers RENAME TO moved; INSERT INTO moved VALUES (3)";
+    followed.production.batch_execute(script).await.unwrap();
+    older.batch_execute("ALTER TABLE moved RENAME TO customers; COMMIT").await.unwrap();
+    assert_eq!(followed.read_through_now().await, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_label_ends_the_log_only_for_an_enum_that_is_masked() {
+    let script = "SET ROLE app; CREATE TYPE status AS ENUM ('new'); CREATE TYPE diet AS ENUM ('any', 'vegan');
+        CREATE TABLE orders (id int PRIMARY KEY, status status, diet diet)";
+    let policy = "table.orders = { keep = ['id', 'status'], tokenize = ['diet'] }";
+    let mut followed = Followed::start(&find_system_programs(), script, policy).await;
+    let change =
+        "ALTER TYPE status ADD VALUE 'paid'; COMMIT; INSERT INTO orders VALUES (1, 'paid')";
+    assert_eq!(count_rows_until_end(&mut followed, change).await, None);
+    let change = "ALTER TYPE diet ADD VALUE 'halal'; COMMIT; UPDATE orders SET diet = 'halal'";
+    assert_eq!(count_rows_until_end(&mut followed, change).await, Some(0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the generation has the first table's row")]
+async fn a_table_that_one_transaction_creates_twice_has_the_second_ones_rows() {
+    let mut followed = start_followed().await;
+    let create = "SET ROLE app; CREATE TABLE fees (id int PRIMARY KEY);";
+    followed
+        .commit(&format!("{create} INSERT INTO fees VALUES (1); DROP TABLE fees; {create}"))
+        .await;
+    let snapshot = followed.generator.create_snapshot().await.unwrap();
+    let rows = followed.fixture.start_shadow_on(&snapshot).await.query("TABLE fees").await;
+    assert_eq!(rows, "", "the generation has the first table's row");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stopped_follower_knows_that_another_has_consumed_its_slot() {
     let Followed { fixture, generator, production, .. } = start_followed().await;
     generator.stop().await.unwrap();
+    check_takeover(&fixture, &production).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_killed_follower_knows_that_another_has_consumed_its_slot() {
+    let mut followed = start_followed().await;
+    let query = "SELECT confirmed_flush_lsn FROM pg_replication_slots";
+    let first_position = query_text(&followed.production, query).await;
+    while query_text(&followed.production, query).await == first_position {
+        followed.commit("UPDATE orders SET total = total + 1").await;
+    }
+    let Followed { fixture, generator, production, .. } = followed;
+    drop(generator);
+    check_takeover(&fixture, &production).await;
+}
+
+/// Checks that the slot counts as that of the follower of `fixture`, which has ended, until another consumes it.
+async fn check_takeover(fixture: &Fixture, production: &tokio_postgres::Client) {
     let (config, store) = (&fixture.builder.config, &fixture.builder.store);
     production.batch_execute("INSERT INTO customers VALUES (2)").await.unwrap();
     assert!(!is_slot_taken_over(config, store).await.unwrap());

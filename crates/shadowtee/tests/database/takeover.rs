@@ -158,6 +158,11 @@ fn a_dead_nodes_late_uploads_give_no_reader_a_transaction_twice() {
 }
 
 #[test]
+fn a_reader_that_is_ahead_of_the_durable_log_continues_after_a_table_is_dropped() {
+    check_reader_ahead_of_log("DROP TABLE obsolete", Some("second"));
+}
+
+#[test]
 fn a_restarted_node_keeps_what_its_readers_have_although_a_table_is_dropped() {
     check_reader_ahead_of_log("DROP TABLE obsolete", None, Signal::KILL);
 }

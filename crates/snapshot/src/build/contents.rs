@@ -38,6 +38,11 @@ impl Entry {
         self.line.split(' ').nth(2).and_then(|text| text.parse().ok()).unwrap_or(0)
     }
 
+    /// Returns the OID of the catalog that has its object, or 0.
+    pub(super) fn get_catalog_oid(&self) -> u32 {
+        self.line.split(' ').nth(1).and_then(|text| text.parse().ok()).unwrap_or(0)
+    }
+
     /// Whether it creates the constraint or index that has `oid` in production.
     pub(super) fn is_constraint_or_index(&self, oid: u32) -> bool {
         self.get_oid() == oid

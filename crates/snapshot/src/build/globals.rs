@@ -40,7 +40,7 @@ const COPIED_PARAMETERS: [&str; 23] = [
 pub(super) struct Globals {
     pub(super) server_settings: BTreeMap<String, String>,
     pub(super) foreign_server_statements: String,
-    role_statements: Vec<String>,
+    pub(super) role_statements: Vec<String>,
     /// The row of `database.sql`.
     database: Row,
     /// The rows of `role_settings.sql`.
@@ -81,16 +81,15 @@ impl Globals {
         })
     }
 
-    /// Returns a text that changes when any of the globals does.
-    pub(super) fn describe(&self) -> String {
+    /// Returns a text that changes when any of the globals does. It has the role statements that are `is_included`.
+    pub(super) fn describe(&self, is_included: impl Fn(&String) -> bool) -> String {
+        let roles = self.role_statements.iter().filter(|it| is_included(it));
+        let roles = String::from_iter(roles.map(String::as_str));
         let statements = ["create_statement", "grant_statements"]
             .map(|column| self.database.get::<_, &str>(column));
         let role_settings: Vec<(bool, Option<&str>, Vec<&str>)> =
             self.role_settings.iter().map(|row| (row.get(0), row.get(1), row.get(2))).collect();
-        format!(
-            "{:?}",
-            (&self.server_settings, self.role_statements.concat(), statements, role_settings)
-        )
+        format!("{:?}", (&self.server_settings, roles, statements, role_settings))
     }
 
     /// A server does not start with a locale that is not installed.

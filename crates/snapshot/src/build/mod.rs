@@ -2,12 +2,15 @@
 
 mod archive;
 mod contents;
+mod definition;
 mod dump_relay;
+mod empty_tables;
 mod globals;
 mod objects;
 mod rows;
 mod sequences;
 mod servers;
+mod table_parts;
 mod target;
 mod view;
 
@@ -23,19 +26,17 @@ use shadowtee_masking::Masker;
 use tokio_postgres::Client;
 
 use self::archive::SchemaArchive;
+pub(crate) use self::definition::SchemaDefinition;
+pub(crate) use self::empty_tables::match_empty_tables;
 use self::globals::Globals;
-pub(crate) use self::objects::{
-    EntryDigest, InlineCheck, SchemaDefinition, SchemaObjects, TableDigest,
-};
+pub(crate) use self::objects::{EntryDigest, SchemaObjects, TableDigest};
 use self::sequences::Sequences;
 pub(crate) use self::servers::UnfollowedStores;
 pub use self::servers::list_source_servers;
 pub(crate) use self::target::{Target, TargetDatabase};
 pub(crate) use self::view::SourceView;
 use crate::error::{Result, SnapshotError};
-use crate::schema::{
-    DatabaseSchema, QualifiedName, Table, list_unenforced_constraints, read_major_version,
-};
+use crate::schema::{DatabaseSchema, Table, list_unenforced_constraints, read_major_version};
 use crate::source::LockMonitor;
 use crate::{Phase, Progress, Source};
 
@@ -126,7 +127,7 @@ impl SnapshotBuilder {
                 Globals::read(&view),
                 SchemaArchive::dump(&view, &target.programs, &self.masker),
             )?;
-            check_empty_tables(&self.config, &schema, &[])?;
+            self.check_empty_tables(&schema, &[])?;
             let tables = select_tables(&self.config, &schema);
             let copies = rows::plan_copies(self, &view, &schema, &tables, target).await?;
             let all_tables = Vec::from_iter(&schema.tables);
@@ -183,22 +184,4 @@ pub(crate) fn select_tables<'a>(
         patterns.any(|pattern| table.name.matches(pattern) || table.root_name.matches(pattern))
     };
     schema.tables.iter().filter(|table| table.has_storage && !is_emptied(table)).collect()
-}
-
-/// Fails if a pattern of `empty_tables` matches neither a table of `schema` nor one of `former_names`. It may be
-/// misspelled, so that a table would be copied against the operator's intent.
-pub(crate) fn check_empty_tables(
-    config: &DatabaseConfig,
-    schema: &DatabaseSchema,
-    former_names: &[QualifiedName],
-) -> Result<()> {
-    let names = schema.tables.iter().map(|table| &table.name).chain(former_names);
-    let mut patterns = config.snapshot.empty_tables.iter();
-    patterns.find(|pattern| !names.clone().any(|name| name.matches(pattern))).map_or(
-        Ok(()),
-        |pattern| {
-            let key = config.format_key("snapshot.empty_tables");
-            Err(SnapshotError::Refused(format!("{key} has {pattern:?}, which matches no table")))
-        },
-    )
 }

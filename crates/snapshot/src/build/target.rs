@@ -15,7 +15,7 @@ use tokio_postgres::error::SqlState;
 
 use crate::error::{Result, SnapshotError};
 use crate::schema::UnenforcedConstraint;
-use crate::{SnapshotBuilder, Source, quote_identifier};
+use crate::{SnapshotBuilder, Source};
 
 /// A failed build is discarded, and the finished one is flushed once, so nothing is flushed here.
 const SETTINGS: [(&str, &str); 12] = [
@@ -152,19 +152,7 @@ impl Target {
         let client = self.connect().await?;
         for constraint in constraints {
             if let Some(statement) = get_statement(constraint) {
-                let (table, comment) = (
-                    constraint.table_name.quote(),
-                    shadowtee_database::UNENFORCED_CONSTRAINT_COMMENT,
-                );
-                let [schema, name] = [&constraint.table_name.schema, &constraint.name]
-                    .map(|name| quote_identifier(name));
-                // A migration may replace the table's own comment.
-                let placeholder = match constraint.constraint_statement {
-                    Some(_) => format!("CONSTRAINT {name} ON {table}"),
-                    None => format!("INDEX {schema}.{name}"),
-                };
-                let script = format!("{statement}; COMMENT ON {placeholder} IS '{comment}'");
-                let result = client.batch_execute(&script).await;
+                let result = client.batch_execute(&constraint.format_placeholder(statement)).await;
                 result
                     .describe_sql(format_args!("create a placeholder for {}", constraint.name))?;
             }

@@ -19,7 +19,7 @@ use super::batch::{Batch, Commit};
 use super::overlap::CommitId;
 use super::watermark::LogTime;
 use crate::build::TargetDatabase;
-use crate::error::{Result, SnapshotError};
+use crate::error::{Result, SchemaConflict, SnapshotError};
 
 /// What has been committed to the follower's cluster.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -110,6 +110,18 @@ impl Applier {
         while let Some(mut batch) = stack.pop() {
             match self.get_writer().apply_changes(&batch.changes).await {
                 Err(StatementError::ImagesTooLarge) => {
+                    stack.extend([batch.split_off_half(), batch])
+                }
+                // Production may have dropped the constraint or column that refuses it.
+                Err(error)
+                    if error.is_schema_conflict()
+                        || matches!(error, StatementError::RowCount { .. }) =>
+                {
+                    // The transactions before it are applied with the schema that they had.
+                    if batch.commits.len() < 2 || matches!(error, StatementError::Incompatible(_)) {
+                        let conflict = SchemaConflict::Mismatch(error.to_string());
+                        return Err(SnapshotError::SchemaChanged(conflict));
+                    }
                     stack.extend([batch.split_off_half(), batch])
                 }
                 result => {

@@ -8,7 +8,7 @@ use shadowtee_database::LoggedChange;
 use shadowtee_database::decoding::{Message, parse_message};
 use shadowtee_database::replication::Lsn;
 
-use super::changes::{ChangeMasker, WriteSummary};
+use super::changes::ChangeMasker;
 use super::overlap::CommitId;
 use crate::error::Result;
 use crate::error::SnapshotError::Diverged;
@@ -39,38 +39,51 @@ impl<Change> Default for Batch<Change> {
 }
 
 impl Batch<Bytes> {
-    pub(super) fn mask_changes(self, masker: &mut ChangeMasker) -> Result<(Batch, WriteSummary)> {
-        let Self { changes: messages, mut commits, mut truncated_tables, end } = self;
-        let (mut messages, mut changes) = (messages.into_iter(), Vec::new());
-        let mut mask_messages = |masker: &mut ChangeMasker, count: usize| {
-            let previous_count = changes.len();
-            for message in messages.by_ref().take(count) {
-                let text = str::from_utf8(&message)
-                    .map_err(|_| Diverged("a change is not valid UTF-8".into()))?;
-                match parse_message(text).map_err(|error| Diverged(error.to_string()))? {
-                    Message::Row(row) => changes.extend(masker.mask_row(row)?),
-                    Message::Truncate(names, _) => {
-                        let (truncations, oids) =
-                            masker.convert_truncation(&names).map_err(Diverged)?;
-                        changes.extend(truncations);
-                        truncated_tables.extend(oids);
-                    }
-                    Message::Begin { id } => masker.begin_transaction(id),
-                    Message::Commit { .. } | Message::Marker { .. } => {}
-                }
+    /// After an error, the batch has only the transactions that precede it, and is absent without any.
+    pub(super) fn mask_changes(self, masker: &mut ChangeMasker) -> (Option<Batch>, Result<()>) {
+        let (mut messages, mut batch) = (self.changes.into_iter(), Batch::default());
+        for mut commit in self.commits {
+            let (previous_count, truncation_count) =
+                (batch.changes.len(), batch.truncated_tables.len());
+            let result = batch.add_messages(messages.by_ref().take(commit.change_count), masker);
+            if result.is_err() {
+                batch.changes.truncate(previous_count);
+                batch.truncated_tables.truncate(truncation_count);
+                return (batch.end.is_some().then_some(batch), result);
             }
-            Result::<_>::Ok(changes.len() - previous_count)
-        };
-        for commit in &mut commits {
-            commit.change_count = mask_messages(masker, commit.change_count)?;
             masker.end_transaction();
+            commit.change_count = batch.changes.len() - previous_count;
+            batch.end = Some((commit.id.position, Timestamp(0)));
+            batch.commits.push(commit);
         }
-        mask_messages(masker, usize::MAX)?;
-        Ok((Batch { changes, commits, truncated_tables, end }, masker.take_summary()))
+        let result = batch.add_messages(messages, masker);
+        (result.is_ok().then_some(Batch { end: self.end, ..batch }), result)
     }
 }
 
 impl Batch {
+    fn add_messages(
+        &mut self,
+        messages: impl Iterator<Item = Bytes>,
+        masker: &mut ChangeMasker,
+    ) -> Result<()> {
+        for message in messages {
+            let text = str::from_utf8(&message)
+                .map_err(|_| Diverged("a change is not valid UTF-8".into()))?;
+            match parse_message(text).map_err(|error| Diverged(error.to_string()))? {
+                Message::Row(row) => self.changes.extend(masker.mask_row(row)?),
+                Message::Truncate(names, _) => {
+                    let (truncations, oids) = masker.convert_truncation(&names)?;
+                    self.changes.extend(truncations);
+                    self.truncated_tables.extend(oids);
+                }
+                Message::Begin { id } => masker.begin_transaction(id),
+                Message::Commit { .. } | Message::Marker { .. } => {}
+            }
+        }
+        Ok(())
+    }
+
     /// Removes the later half of the transactions, or of the changes of the only one.
     pub(super) fn split_off_half(&mut self) -> Self {
         let mut commits = self.commits.split_off(self.commits.len() / 2);

@@ -8,7 +8,7 @@ use shadowtee_database::LoggedChange;
 use shadowtee_database::decoding::{Field, RowMessage, TableName, Value};
 use shadowtee_masking::Masker;
 
-use super::migration::SchemaHistory;
+use super::history::SchemaHistory;
 use crate::error::{Result, SchemaConflict, SnapshotError};
 use crate::masking::ValueMasker;
 use crate::schema::{Column, DatabaseSchema, Table};
@@ -22,6 +22,7 @@ struct FollowedTable {
     /// These are as in [`SchemaHistory`].
     added_columns: BTreeMap<String, Option<String>>,
     dropped_columns: BTreeSet<String>,
+    doubtful_columns: BTreeSet<String>,
     creator_id: Option<u32>,
 }
 
@@ -30,6 +31,8 @@ struct FollowedTable {
 pub(super) struct WriteSummary {
     pub(super) transaction_ids: Vec<u32>,
     pub(super) table_oids: BTreeSet<u32>,
+    /// Whether it has skipped a change of an ignored name, which a followed table may have had.
+    pub(super) has_ignored_change: bool,
     /// The OID of a table, and the ID of a transaction that has inserted into it and not truncated it.
     /// The value is the ID of the last transaction that has truncated the table before.
     pub(super) appends: BTreeMap<(u32, u32), Option<u32>>,
@@ -94,13 +97,24 @@ impl ChangeMasker {
                     has_unenforced_constraint: false,
                 }),
                 maskers: is_copied.then(|| maskers.collect()),
-                added_columns: history.added_columns.get(&table.oid).cloned().unwrap_or_default(),
+                added_columns: history
+                    .transition
+                    .added_columns
+                    .get(&table.oid)
+                    .cloned()
+                    .unwrap_or_default(),
                 dropped_columns: history
                     .dropped_columns
                     .get(&table.oid)
                     .cloned()
                     .unwrap_or_default(),
-                creator_id: history.creator_ids.get(&table.oid).copied(),
+                doubtful_columns: history
+                    .transition
+                    .doubtful_columns
+                    .get(&table.oid)
+                    .cloned()
+                    .unwrap_or_default(),
+                creator_id: history.transition.creator_ids.get(&table.oid).copied(),
             };
             tables
                 .entry(table.name.schema.clone())
@@ -108,12 +122,9 @@ impl ChangeMasker {
                 .insert(table.name.name.clone(), followed);
         }
         (self.tables, self.ignored_names) = (tables, history.ignored_names.clone());
+        // The renamed table may have had any of them.
+        self.ignored_names.retain(|_| !history.transition.has_renamed_table);
         self.summary = WriteSummary::default();
-    }
-
-    /// The stream has passed the creation of every table.
-    pub(super) fn forget_creators(&mut self) {
-        self.tables.values_mut().flat_map(HashMap::values_mut).for_each(|it| it.creator_id = None);
     }
 
     pub(super) fn begin_transaction(&mut self, id: u32) {
@@ -141,18 +152,21 @@ impl ChangeMasker {
         std::mem::take(&mut self.summary)
     }
 
+    /// Fails unless the changes of `name`, which is no followed table's, are ignored.
+    fn skip_relation(&mut self, name: &TableName<'_>) -> Result<()> {
+        let name = (name.schema.to_string(), name.name.to_string());
+        self.summary.has_ignored_change = true;
+        match self.ignored_names.contains(&name) {
+            true => Ok(()),
+            false => Err(SnapshotError::SchemaChanged(SchemaConflict::Relation(name))),
+        }
+    }
+
     /// Returns `None` for a relation whose rows are not copied.
     pub(super) fn mask_row(&mut self, mut row: RowMessage<'_>) -> Result<Option<LoggedChange>> {
         let tables = self.tables.get_mut(&*row.table.schema);
         let Some(followed) = tables.and_then(|tables| tables.get_mut(&*row.table.name)) else {
-            let name = (row.table.schema.into_owned(), row.table.name.into_owned());
-            return match self.ignored_names.contains(&name) {
-                true => Ok(None),
-                false => Err(SnapshotError::SchemaChanged(SchemaConflict::Relation(
-                    name,
-                    self.transaction.id,
-                ))),
-            };
+            return self.skip_relation(&row.table).map(|()| None);
         };
         let FollowedTable {
             table,
@@ -160,6 +174,7 @@ impl ChangeMasker {
             maskers: Some(maskers),
             added_columns,
             dropped_columns,
+            doubtful_columns,
             creator_id,
         } = followed
         else {
@@ -175,8 +190,7 @@ impl ChangeMasker {
             fields.retain(|field| !dropped_columns.contains(&*field.name));
         }
         if !has_columns_of(&row, table, added_columns) {
-            let reason = format!("the columns of {} changed", table.name);
-            return Err(SnapshotError::SchemaChanged(SchemaConflict::Mismatch(reason)));
+            return Err(SnapshotError::SchemaChanged(describe_conflict(&row, table)));
         }
         self.summary.table_oids.insert(table.oid);
         if row.operation == RowOperation::Insert {
@@ -199,10 +213,8 @@ impl ChangeMasker {
                 Value::Text(text) => {
                     let mut output = String::with_capacity(text.len());
                     masker.mask_value(text, &mut output).map(|()| Some(output)).map_err(|cause| {
-                        SnapshotError::Diverged(format!(
-                            "cannot mask {}.{}: {cause}",
-                            table.name, column.name
-                        ))
+                        let reason = format!("cannot mask {}.{}: {cause}", table.name, column.name);
+                        SnapshotError::SchemaChanged(SchemaConflict::Mismatch(reason))
                     })
                 }
             };
@@ -226,6 +238,15 @@ impl ChangeMasker {
                 None => new_values.push(added_columns[&column.name].clone()),
             }
         }
+        // The value of the rows that precede a column is right in either case.
+        if let Some((column, _)) = table.columns.iter().zip(&new_values).find(|&(column, value)| {
+            doubtful_columns.contains(&column.name)
+                && added_columns.get(&column.name) != Some(value)
+        }) {
+            let reason =
+                format!("a dropped column of {} may have been {:?}", table.name, column.name);
+            return Err(SnapshotError::SchemaChanged(SchemaConflict::DoubtfulValue(reason)));
+        }
         let row =
             RowChange { table: target.clone(), operation: row.operation, old_values, new_values };
         Ok(Some(LoggedChange { row, unchanged_columns }))
@@ -235,14 +256,20 @@ impl ChangeMasker {
     pub(super) fn convert_truncation(
         &mut self,
         names: &[TableName<'_>],
-    ) -> Result<(Vec<LoggedChange>, Vec<u32>), String> {
+    ) -> Result<(Vec<LoggedChange>, Vec<u32>)> {
+        for name in names {
+            if self.tables.get(&*name.schema).is_none_or(|it| !it.contains_key(&*name.name)) {
+                self.skip_relation(name)?;
+            }
+        }
         let find = |name: &TableName<'_>| self.tables.get(&*name.schema)?.get(&*name.name);
         let tables: Vec<_> = names.iter().filter_map(find).collect();
         let has_root =
             |table: &Table| tables.iter().any(|other| other.table.name == table.root_name);
         // Masking can have moved a partition's rows to another one.
         if let Some(followed) = tables.iter().find(|followed| !has_root(&followed.table)) {
-            return Err(format!("the partition {} was truncated", followed.table.name));
+            let reason = format!("the partition {} was truncated", followed.table.name);
+            return Err(SnapshotError::Diverged(reason));
         }
         let roots = tables.iter().filter(|followed| !followed.table.is_partition());
         let changes = roots.map(|root| LoggedChange {
@@ -276,6 +303,22 @@ fn has_columns_of(
     (row.operation == RowOperation::Delete || has_new_fields)
         && old_fields
             .all(|field| remaining_columns.any(|column| column == (&*field.name, field.type_name)))
+}
+
+/// Returns how the fields of `row` differ from the columns of `table`.
+fn describe_conflict(row: &RowMessage<'_>, table: &Table) -> SchemaConflict {
+    let fields = row.old_fields.iter().flatten().chain(&row.new_fields);
+    let unknown_fields =
+        fields.filter(|field| table.columns.iter().all(|it| it.name != field.name));
+    let missing_columns = table.columns.iter().filter(|column| {
+        row.operation != RowOperation::Delete
+            && row.new_fields.iter().all(|it| it.name != column.name)
+    });
+    SchemaConflict::Columns {
+        oid: table.oid,
+        unknown_names: unknown_fields.map(|field| field.name.to_string()).collect(),
+        missing_names: missing_columns.map(|column| column.name.clone()).collect(),
+    }
 }
 
 fn find_value<'a>(fields: &'a [Field<'a>], column: &Column) -> &'a Value<'a> {

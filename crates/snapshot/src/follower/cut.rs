@@ -63,6 +63,7 @@ pub(crate) async fn copy_clusters(
     join_all(checks).await.into_iter().collect::<Result<()>>()?;
 
     catch_up(followers).await?;
+    list_streams(followers).into_iter().try_for_each(|stream| stream.check_contents())?;
     let descriptions =
         try_join_all(list_streams(followers).into_iter().map(|it| it.describe_log())).await?;
     // Read after the last commit was applied, so a request that starts later has no write here.

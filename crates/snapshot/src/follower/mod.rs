@@ -10,6 +10,8 @@ mod batch;
 mod changes;
 mod confirmation;
 mod cut;
+mod deferral;
+mod history;
 mod migration;
 mod overlap;
 pub(crate) mod preconditions;
@@ -22,6 +24,7 @@ mod state;
 mod stream;
 mod table_versions;
 mod watermark;
+pub(crate) mod withdrawal;
 
 use std::path::{Path, PathBuf};
 
@@ -35,7 +38,7 @@ pub(crate) use self::cut::{ClusterCopy, copy_clusters};
 pub(crate) use self::replica::{Replica, adopt_slots};
 use self::state::{STATE_FORMAT_VERSION, State};
 use self::stream::{DatabaseStream, SourceTables};
-use crate::build::{Target, check_empty_tables};
+use crate::build::Target;
 use crate::error::{Result, SnapshotError};
 use crate::{SnapshotBuilder, Source};
 
@@ -83,7 +86,7 @@ impl Follower {
         let (programs, tables) = read_production(databases, stop).await?;
         for ((builder, state), tables) in databases.iter().zip(&states).zip(&tables) {
             let SnapshotBuilder { config, store, .. } = builder;
-            check_empty_tables(config, &tables.schema, &state.list_table_names())?;
+            builder.check_empty_tables(&tables.schema, &state.list_table_names())?;
             if !state.is_resumable(builder, &programs, &tables.versions)
                 || store.read_slot_name(config)? != config.snapshot.slot_name
                 || state.get_log_segment(store).is_some_and(|it| !store.is_segment_paused(&it))
@@ -118,6 +121,11 @@ impl Follower {
     /// Whether its newest generation lacks a change of production's schema, other than of partitions.
     pub(crate) fn is_generation_outdated(&self) -> bool {
         self.streams.iter().any(DatabaseStream::is_generation_outdated)
+    }
+
+    /// Whether its newest generation has a definition that production has altered or removed.
+    pub(crate) fn is_generation_incompatible(&self) -> bool {
+        self.streams.iter().any(DatabaseStream::is_generation_incompatible)
     }
 
     /// Whether another process has saved it, and production's schema has yet to be compared with it.

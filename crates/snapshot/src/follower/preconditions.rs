@@ -7,7 +7,7 @@ use shadowtee_masking::{Action, ColumnType, Masker};
 
 use super::slot::read_confirmed_position;
 use crate::Source;
-use crate::build::{SourceView, check_empty_tables, select_tables};
+use crate::build::{SourceView, match_empty_tables, select_tables};
 use crate::error::Result;
 use crate::schema::{DatabaseSchema, QualifiedName, Table};
 
@@ -44,11 +44,11 @@ pub async fn list_server_problems(
     Ok(lists)
 }
 
-/// Returns why a load or a copy of the database of `config` would refuse its `empty_tables`.
+/// Returns why a host that has no record of the database of `config` would refuse its `empty_tables`.
 pub async fn find_empty_table_problem(config: &DatabaseConfig) -> Result<Option<String>> {
     let view = SourceView::open(&Source::new(config)?, None).await?;
     let schema = DatabaseSchema::read(&view.client).await?;
-    Ok(check_empty_tables(config, &schema, &[]).err().map(|error| error.to_string()))
+    Ok(match_empty_tables(config, &schema, Default::default()).err().map(|error| error.to_string()))
 }
 
 /// Returns every reason why the database of `config` cannot be followed.

@@ -11,7 +11,7 @@ use super::stream::DatabaseStream;
 use super::{
     DATA_DIRECTORY, Follower, read_production, replace_directory, slot_records, start_target,
 };
-use crate::build::{Target, TargetDatabase, check_empty_tables};
+use crate::build::{Target, TargetDatabase};
 use crate::error::{Result, SnapshotError};
 use crate::{SnapshotBuilder, quote_identifier};
 
@@ -197,7 +197,7 @@ impl Replica {
             databases.iter().zip(replicas).zip(collect_results(states)?).zip(&tables)
         {
             slot_records::add_record(&builder.store, &builder.config, &state.wal_identity)?;
-            check_empty_tables(&builder.config, &tables.schema, &state.list_table_names())?;
+            builder.check_empty_tables(&tables.schema, &state.list_table_names())?;
             if !state.is_resumable(builder, &programs, &tables.versions) {
                 return Err(to_divergence("production's tables or release have changed"));
             }

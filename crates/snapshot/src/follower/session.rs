@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 use super::applier::Applier;
 use super::batch::{Batch, Commit};
 use super::changes::ChangeMasker;
-use super::confirmation::Confirmation;
+use super::confirmation::{CONFIRMATION_INTERVAL, Confirmation};
 use super::overlap::{CommitId, Overlap, create_restore_error};
 use super::sampler::{SAMPLE_INTERVAL, Sample, Sampler};
 use super::table_versions::VersionChecker;
@@ -25,8 +25,6 @@ use crate::error::{Result, SnapshotError};
 
 /// Of decoded changes. A transaction that is larger is applied and logged in parts.
 const BATCH_BYTES: usize = 1 << 20;
-/// How often production may recycle the WAL whose changes are durable.
-const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(1);
 /// The server answers each request, so this much silence means that the connection is broken.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -107,15 +105,19 @@ impl Session {
         let mask = async move {
             while let Some(batch) = received_batches.recv().await {
                 let masker = masker.clone();
-                let result = run_blocking(move || batch.mask_changes(&mut masker.lock())).await;
-                let result = match result {
-                    Ok((batch, writes)) => {
-                        version_checker.check_writes(&writes).await.map(|()| batch)
-                    }
-                    Err(error) => Err(error),
-                };
-                // The batches that precede an error are still applied.
-                let _ = masked_sender.send(result).await;
+                let ((batch, result), writes) = run_blocking(move || {
+                    let mut masker = masker.lock();
+                    (batch.mask_changes(&mut masker), masker.take_summary())
+                })
+                .await;
+                // The transactions that precede an error are still applied.
+                if let Some(batch) = batch {
+                    let _ =
+                        masked_sender.send(version_checker.check_batch(batch, &writes).await).await;
+                }
+                if let Err(error) = result {
+                    let _ = masked_sender.send(Err(error)).await;
+                }
             }
             Ok(())
         };

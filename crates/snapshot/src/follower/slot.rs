@@ -8,6 +8,7 @@ use shadowtee_database::{SnapshotStore, SqlContext};
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
+use super::confirmation::read_position;
 use super::slot_records::forget_slot;
 use super::state::State;
 use crate::error::{Result, SnapshotError};
@@ -46,12 +47,13 @@ pub async fn has_slot(config: &DatabaseConfig, name: &str) -> Result<bool> {
     Ok(row.describe_sql("read the replication slot")?.is_some())
 }
 
-/// Whether another node has consumed the slot of `config` since the follower in `store` was stopped.
+/// Whether another node has consumed the slot of `config` since the follower in `store` last did.
 pub async fn is_slot_taken_over(config: &DatabaseConfig, store: &SnapshotStore) -> Result<bool> {
-    let Some(state) = State::read_first(&store.get_follower_directory()) else { return Ok(false) };
+    let stopped_follower = State::read_first(&store.get_follower_directory());
+    let own_position = stopped_follower.map(|it| it.applied.position).max(read_position(store));
     let client = Source::new(config)?.connect().await?;
     let position = read_confirmed_position(&client, &store.read_slot_name(config)?).await?;
-    Ok(position > Some(state.applied.position))
+    Ok(own_position.is_some() && position > own_position)
 }
 
 /// Drops the slot that the store of `builder` has recorded, if any, and then the record. It fails unless the

@@ -13,7 +13,7 @@ use shadowtee_database::replication::WalIdentity;
 use shadowtee_overlay::PathContext;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{flush_path, slot};
+use super::{confirmation, flush_path, slot};
 use crate::error::{Result, SnapshotError};
 use crate::source::SourceLocation;
 use crate::{Source, list_source_servers};
@@ -86,6 +86,7 @@ pub(super) fn list_records(store: &SnapshotStore) -> Vec<SlotRecord> {
 pub(crate) fn forget_slot(store: &SnapshotStore, config: &DatabaseConfig) -> Result<()> {
     let location = Source::new(config)?.get_location();
     remove_record(&get_record_path(store, &location, &store.read_slot_name(config)?))?;
+    confirmation::forget_position(store);
     Ok(store.remove_slot_marker()?)
 }
 

@@ -12,7 +12,7 @@ use shadowtee_overlay::PathContext;
 
 use super::applier::AppliedState;
 use super::flush_path;
-use super::migration::SchemaHistory;
+use super::history::SchemaHistory;
 use super::slot_records::SlotRecord;
 use super::table_versions::TableVersions;
 use crate::SnapshotBuilder;
@@ -22,7 +22,7 @@ use crate::schema::QualifiedName;
 
 /// Exists only while the cluster is cleanly stopped and on disk.
 const STATE_FILE: &str = "state.json";
-pub(super) const STATE_FORMAT_VERSION: u32 = 5;
+pub(super) const STATE_FORMAT_VERSION: u32 = 6;
 
 /// What identifies the content of one of the follower's databases.
 #[derive(Clone, Serialize, Deserialize)]

@@ -6,24 +6,32 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use shadowtee_capture::Timestamp;
 use shadowtee_database::{DatabaseError, SqlContext};
+use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Row, SimpleQueryMessage, Statement};
 
+use super::batch::Batch;
 use super::changes::WriteSummary;
 use super::state::State;
 use crate::error::{Result, SchemaConflict, SnapshotError};
 use crate::schema::{DatabaseSchema, Table};
 
 const VERSIONS_QUERY: &str = include_str!("table_versions.sql");
-/// Finds a relation that has the schema `$2` and the name `$3` of the followed table `$1`, and another OID. It also
-/// finds a followed table that has children and is not among the parents `$4`.
-const REPLACEMENT_QUERY: &str = "SELECT format('%I.%I', nspname, relname) \
-    FROM unnest($1::oid[], $2::name[], $3::name[]) AS followed (oid, nspname, relname) \
-    JOIN pg_namespace USING (nspname) JOIN pg_class USING (relname) \
-    WHERE relnamespace = pg_namespace.oid \
-      AND (pg_class.oid <> followed.oid OR relhassubclass AND followed.oid <> ALL ($4)) LIMIT 1";
-/// The query costs production an index lookup for each table, so it does not precede every batch.
-const REPLACEMENT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Finds a relation that has the schema `$2` and the name `$3` of the followed table `$1`, and another OID, or that
+/// has children and is not among the parents `$4`. With false, it finds one that has had more than `$5` columns, or
+/// that another transaction than `$6` has named.
+const REPLACEMENT_QUERY: &str = "SELECT format('%I.%I', nspname, relname), is_replaced \
+    FROM unnest($1::oid[], $2::name[], $3::name[], $5::oid[], $6::oid[]) \
+        AS followed (oid, nspname, relname, attribute_count, writer_id) \
+    JOIN pg_namespace USING (nspname) JOIN pg_class USING (relname), \
+    LATERAL (SELECT pg_class.oid <> followed.oid OR relhassubclass AND followed.oid <> ALL ($4) AS is_replaced) it \
+    WHERE relnamespace = pg_namespace.oid AND (is_replaced OR relnatts > attribute_count::int \
+        OR writer_id <> (SELECT xmin::text::oid FROM pg_type WHERE oid = reltype)) \
+    ORDER BY is_replaced DESC LIMIT 1";
+/// The query costs production two index lookups for each table, so its interval grows with their number.
+const CHECK_INTERVAL_PER_TABLE: Duration = Duration::from_millis(1);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A transaction is decoded before it is visible, while it waits for a synchronous standby.
 const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(10);
 const VISIBILITY_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -97,8 +105,10 @@ pub(super) struct VersionChecker {
     /// By OID, as of the last schema check.
     file_nodes: BTreeMap<u32, u32>,
     parent_oids: BTreeSet<u32>,
-    /// The parameters of `REPLACEMENT_QUERY`.
+    replacement_statement: Statement,
+    /// These two are its parameters.
     table_names: (Vec<u32>, (Vec<String>, Vec<String>)),
+    table_histories: (Vec<u32>, Vec<Option<u32>>),
     next_replacement_check: Mutex<Instant>,
 }
 
@@ -115,9 +125,12 @@ impl VersionChecker {
         });
         let settings =
             "SET plan_cache_mode = force_generic_plan; SET jit = off; SET lock_timeout = '1s'";
-        let ((), statement) =
-            tokio::try_join!(client.batch_execute(settings), client.prepare(VERSIONS_QUERY))
-                .describe_sql("read production's tables")?;
+        let ((), statement, replacement_statement) = tokio::try_join!(
+            client.batch_execute(settings),
+            client.prepare(VERSIONS_QUERY),
+            client.prepare(REPLACEMENT_QUERY)
+        )
+        .describe_sql("read production's tables")?;
         let parents = versions.iter().filter(|(_, version)| version.children.is_some());
         let parent_oids = parents.map(|(&oid, _)| oid).collect();
         Ok(Self {
@@ -126,32 +139,56 @@ impl VersionChecker {
             expected_versions: versions.clone(),
             file_nodes: file_nodes.clone(),
             parent_oids,
+            replacement_statement,
+            table_histories: tables
+                .clone()
+                .map(|it| (it.1.attribute_count, it.1.name_writer_id))
+                .unzip(),
             table_names: tables.map(|(&oid, table)| (oid, table.name.clone())).unzip(),
             next_replacement_check: Mutex::new(Instant::now()),
         })
     }
 
-    /// Fails if another relation has taken a followed table's name or become its first child, which changes that name's rows without a row change.
-    async fn check_replacements(&self) -> Result<()> {
-        if Instant::now() < *self.next_replacement_check.lock() {
-            return Ok(());
+    /// Returns `batch`, whose changes have made `writes`, unless production's catalog shows that it may be wrong.
+    pub(super) async fn check_batch(
+        &self,
+        mut batch: Batch,
+        writes: &WriteSummary,
+    ) -> Result<Batch> {
+        if writes.has_ignored_change || *self.next_replacement_check.lock() <= Instant::now() {
+            self.check_replacements().await?;
+        } else if let Some((_, complete_through)) = &mut batch.end {
+            // A table can have been replaced since the last check.
+            *complete_through = Timestamp(0);
         }
+        self.check_writes(writes).await.map(|()| batch)
+    }
+
+    /// Fails if another relation has taken a followed table's name or become its first child, which changes that
+    /// name's rows without a row change. It also fails if a table has had another name or a further column.
+    async fn check_replacements(&self) -> Result<()> {
         let (oids, (schemas, names)) = &self.table_names;
+        let (attribute_counts, writer_ids) = &self.table_histories;
         let parent_oids = Vec::from_iter(&self.parent_oids);
-        let row =
-            self.client.query_opt(REPLACEMENT_QUERY, &[oids, schemas, names, &parent_oids]).await;
+        let parameters: [&(dyn ToSql + Sync); 6] =
+            [oids, schemas, names, &parent_oids, attribute_counts, writer_ids];
+        let row = self.client.query_opt(&self.replacement_statement, &parameters).await;
         if let Some(row) = row.describe_sql("read production's tables")? {
             let reason =
                 format!("production has replaced {}, or given it a child", row.get::<_, &str>(0));
-            return Err(SnapshotError::SchemaChanged(SchemaConflict::Mismatch(reason)));
+            let conflict = match row.get("is_replaced") {
+                true => SchemaConflict::Mismatch(reason),
+                false => SchemaConflict::Catalog,
+            };
+            return Err(SnapshotError::SchemaChanged(conflict));
         }
-        *self.next_replacement_check.lock() = Instant::now() + REPLACEMENT_CHECK_INTERVAL;
+        let interval = (CHECK_INTERVAL_PER_TABLE * oids.len() as u32).min(MAX_CHECK_INTERVAL);
+        *self.next_replacement_check.lock() = Instant::now() + interval;
         Ok(())
     }
 
     /// Fails if a table of `writes` or a partitioned table has changed, up to a moment after them.
-    pub(super) async fn check_writes(&self, writes: &WriteSummary) -> Result<()> {
-        self.check_replacements().await?;
+    async fn check_writes(&self, writes: &WriteSummary) -> Result<()> {
         let oids = self.parent_oids.union(&writes.table_oids);
         let oids: Vec<_> = oids.filter(|oid| self.expected_versions.contains_key(oid)).collect();
         if oids.is_empty() {

@@ -109,6 +109,13 @@ impl Generator {
             .any(Follower::is_generation_outdated)
     }
 
+    /// Whether the last snapshot also has a definition that production has altered or removed, so that it can
+    /// refuse production's changes or answer differently.
+    pub fn has_incompatible_schema(&self) -> bool {
+        let mut followers = self.servers.iter().flat_map(|server| &server.follower);
+        followers.any(Follower::is_generation_incompatible)
+    }
+
     /// Whether a follower's last snapshot is not among `generations`.
     pub fn is_missing_from(&self, generations: &[Generation]) -> bool {
         let mut timestamps = self.servers.iter().filter_map(|server| server.last_timestamp);

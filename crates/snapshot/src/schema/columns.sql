@@ -8,6 +8,8 @@ SELECT attrelid AS table_oid,
        attgenerated <> '' AS is_generated,
        attidentity <> '' OR coalesce(pg_get_expr(adbin, adrelid) LIKE 'nextval(%', false)
            AS is_serial,
+       attidentity <> '' AS is_identity,
+       attnotnull AS is_required,
        attidentity = 'a' AS is_always_identity,
        coalesce(attnum = ANY (partattrs), false) AS is_partition_key,
        -- A column in a partition key, or in an expression there, depends on its table.

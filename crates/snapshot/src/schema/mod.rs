@@ -81,6 +81,8 @@ pub struct Table {
     pub(crate) file_node: u32,
     /// How many columns it has ever had.
     pub(crate) attribute_count: u32,
+    /// The last transaction that has written its row type, as a rename does.
+    pub(crate) name_writer_id: u32,
     /// If a foreign table is among its partitions or inherits from it: itself and its other descendants, as SQL.
     local_relations: Option<Vec<String>>,
     pub(crate) is_unlogged: bool,
@@ -139,6 +141,8 @@ pub struct Column {
     pub(crate) selects_partition: bool,
     /// The type as logical decoding names it.
     pub(crate) decoded_type_name: String,
+    pub(crate) is_required: bool,
+    pub(crate) is_identity: bool,
     pub(crate) is_always_identity: bool,
     pub(crate) is_replica_identity: bool,
 }
@@ -233,6 +237,7 @@ impl DatabaseSchema {
                 oid,
                 file_node: row.get("file_node"),
                 attribute_count: row.get("attribute_count"),
+                name_writer_id: row.get("name_writer_id"),
                 local_relations: local_relations.remove(&oid),
                 is_unlogged: row.get("is_unlogged"),
                 has_replica_identity: row.get("has_replica_identity"),
@@ -261,6 +266,8 @@ fn convert_column(row: &Row, types: &TypeCatalog<'_>) -> Column {
         is_serial: row.get("is_serial"),
         is_partition_key: row.get("is_partition_key"),
         selects_partition: row.get("selects_partition"),
+        is_required: row.get("is_required"),
+        is_identity: row.get("is_identity"),
         is_always_identity: row.get("is_always_identity"),
         is_replica_identity: row.get("is_replica_identity"),
     }

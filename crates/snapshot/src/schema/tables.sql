@@ -9,6 +9,7 @@ SELECT class.oid,
        class.relkind = 'r' AS has_storage,
        class.relfilenode AS file_node,
        class.relnatts::int::oid AS attribute_count,
+       (SELECT xmin::text::oid FROM pg_type WHERE oid = class.reltype) AS name_writer_id,
        class.relpersistence = 'u' AS is_unlogged,
        class.relreplident = 'f'
            OR EXISTS (SELECT FROM pg_index

@@ -28,6 +28,18 @@ pub enum ValueType {
     Composite(Vec<ValueType>),
 }
 
+impl ValueType {
+    /// Whether it or the type of one of its parts is `is_selected`.
+    pub(crate) fn contains(&self, is_selected: &impl Fn(&Self) -> bool) -> bool {
+        is_selected(self)
+            || match self {
+                Self::Scalar(_) | Self::BoundedNumber(_) => false,
+                Self::Array { element, .. } | Self::Range(element) => element.contains(is_selected),
+                Self::Composite(attributes) => attributes.iter().any(|it| it.contains(is_selected)),
+            }
+    }
+}
+
 /// A numeric type whose limits are not powers of ten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NumberType {

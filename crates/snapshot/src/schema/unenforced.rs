@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 
-use shadowtee_database::SqlContext;
+use shadowtee_database::{SqlContext, UNENFORCED_CONSTRAINT_COMMENT, quote_identifier};
 use shadowtee_masking::{ColumnType, Masker};
 use tokio_postgres::{Client, Row};
 
@@ -24,6 +24,19 @@ pub struct UnenforcedConstraint {
     pub(crate) constraint_statement: Option<String>,
     /// Creates its index, without uniqueness.
     pub(crate) index_statement: Option<String>,
+}
+
+impl UnenforcedConstraint {
+    /// Returns `statement`, which is one of its own, followed by one that marks the placeholder.
+    pub(crate) fn format_placeholder(&self, statement: &str) -> String {
+        let [schema, name] = [&self.table_name.schema, &self.name].map(|it| quote_identifier(it));
+        // A migration may replace the table's own comment.
+        let placeholder = match self.constraint_statement {
+            Some(_) => format!("CONSTRAINT {name} ON {}", self.table_name.quote()),
+            None => format!("INDEX {schema}.{name}"),
+        };
+        format!("{statement}; COMMENT ON {placeholder} IS '{UNENFORCED_CONSTRAINT_COMMENT}';")
+    }
 }
 
 /// Lists the constraints of `tables` that a snapshot under `masker` does not enforce. `client` is a

@@ -135,6 +135,24 @@ impl SnapshotStore {
         let segment = self.get_first_segment(generation.timestamp);
         let address = generation.server_address.as_ref();
         let original = address.is_none().then(|| generation.directory.with_file_name(""));
+        self.create_segment_reader(segment, original, address)
+    }
+
+    /// Returns a checkpoint at the start of `segment`, which needs no generation.
+    pub async fn read_first_checkpoint(&self, segment: &Segment) -> Result<Option<Checkpoint>> {
+        let mut reader = self.create_segment_reader(segment.clone(), None, None)?;
+        (reader.decodes_changes, reader.awaits_uploads) = (false, false);
+        reader.read_batch().await?;
+        Ok(reader.checkpoint)
+    }
+
+    /// `original` is a further directory that can have `segment`, and `address` a snapshot node.
+    fn create_segment_reader(
+        &self,
+        segment: Segment,
+        original: Option<PathBuf>,
+        address: Option<&String>,
+    ) -> Result<SegmentReader> {
         let mut directories = [self.directory.clone()].into_iter().chain(original);
         let replicas = self.replicas.as_ref().map(|connector| connector.get_client());
         let server = address.map(|address| self.create_client(address));

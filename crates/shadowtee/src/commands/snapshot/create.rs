@@ -212,11 +212,12 @@ pub async fn register_snapshot(
             result = upload => result?,
             _ = wait_for_replacement(admin, generation.fingerprint) => bail!(REPLACEMENT_MESSAGE),
         }
-        // Workers may still use an ID that a restored controller has lost.
-        let generation =
-            Generation { id: super::unlisted::find_last_id(store), ..generation.clone() };
+        let add_generation = async || {
+            let id = super::unlisted::find_last_id(admin, store, generation.timestamp).await?;
+            admin.controller.add_generation(Generation { id, ..generation.clone() }).await
+        };
         loop {
-            match admin.controller.add_generation(generation.clone()).await {
+            match add_generation().await {
                 Err(error @ ControllerError::Unavailable(_)) => {
                     wait_for_retry(snapshot, &error).await;
                 }

@@ -4,11 +4,12 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use shadowtee_capture::{Fingerprint, Timestamp};
+use shadowtee_capture::Fingerprint;
 use shadowtee_config::DatabaseConfig;
-use shadowtee_database::{SnapshotUploader, run_blocking};
+use shadowtee_database::SnapshotUploader;
 use shadowtee_snapshot::{
     CutReason, Generator, LossDetector, Progress, ScheduleInput, find_cut_reason,
+    remove_withdrawn_segments,
 };
 
 use super::create::{
@@ -30,8 +31,9 @@ pub(super) async fn run_scheduler(
         generator,
         failed_cut: None,
         lacks_builder: false,
-        unregistered_cut: None,
+        swept_fingerprint: None,
         reloaded_at: None,
+        schema_cut_at: None,
         loss_detector: LossDetector::new(term.store.clone(), config.clone()),
     };
     let problems = &term.heartbeats.problems;
@@ -59,10 +61,12 @@ struct Scheduler<'a> {
     failed_cut: Option<FailedCut>,
     /// Whether the last cut could not start, as with an old key.
     lacks_builder: bool,
-    /// The fingerprint of the cuts since the last registration, and when the first of them began.
-    unregistered_cut: Option<(Fingerprint, Timestamp)>,
+    /// The active fingerprint when the segments of withdrawn ones were last deleted.
+    swept_fingerprint: Option<Fingerprint>,
     /// When the last cut that a divergence caused has ended.
     reloaded_at: Option<Instant>,
+    /// The same for a change of the schema.
+    schema_cut_at: Option<Instant>,
     loss_detector: LossDetector,
 }
 
@@ -84,7 +88,7 @@ impl Scheduler<'_> {
         let (status, generations) = self.generator.follow_during(read_cluster).await?;
         if let Some(fingerprint) = status.fingerprint {
             self.generator.discard_if_replaced(fingerprint).await;
-            self.remove_withdrawn_segments(fingerprint).await?;
+            self.remove_withdrawn_segments(fingerprint).await;
         }
         let config = &get_database_config(admin)?.snapshot;
         let is_requested = self.term.store.is_cut_requested();
@@ -120,6 +124,8 @@ impl Scheduler<'_> {
             has_diverged: self.generator.has_diverged()
                 || newest.is_some_and(|newest| self.generator.is_superseded_by(newest.timestamp)),
             has_new_schema: self.generator.has_new_schema(),
+            has_incompatible_schema: self.generator.has_incompatible_schema(),
+            last_schema_cut_age: self.schema_cut_at.map(|instant| instant.elapsed()),
             last_reload_age: self.reloaded_at.map(|instant| instant.elapsed()),
             is_requested: is_requested || lacks_change_log,
             lost_generation: newest
@@ -138,8 +144,10 @@ impl Scheduler<'_> {
         self.lacks_change_log = Some(
             (lacks_change_log || input.has_diverged || input.has_new_schema) && result.is_err(),
         );
-        if reason == CutReason::Divergence {
-            self.reloaded_at = Some(Instant::now());
+        match reason {
+            CutReason::Divergence => self.reloaded_at = Some(Instant::now()),
+            CutReason::Schema => self.schema_cut_at = Some(Instant::now()),
+            _ => {}
         }
         self.report_problems(status.is_capture_enabled);
         if is_requested {
@@ -182,9 +190,7 @@ impl Scheduler<'_> {
             let fingerprint = builder.masker.fingerprint();
             let replacement = wait_for_replacement(self.term.admin, fingerprint);
             self.generator.replace_builder(builder).await;
-            self.remove_withdrawn_segments(fingerprint).await?;
-            let now = self.term.admin.log.get_cluster_time().await?;
-            self.unregistered_cut.get_or_insert((fingerprint, now));
+            self.remove_withdrawn_segments(fingerprint).await;
             tokio::select! {
                 result = Box::pin(self.generator.create_snapshot()) => break result?,
                 fingerprint = replacement => self.generator.discard_if_replaced(fingerprint).await,
@@ -195,25 +201,26 @@ impl Scheduler<'_> {
             .generator
             .follow_during(register_snapshot(self.term.admin, &self.term.store, &snapshot))
             .await?;
-        self.unregistered_cut = None;
         tracing::info!("generation {} is {}", generation.id, snapshot.name());
         Ok(())
     }
 
-    /// Deletes the change log that cuts have started under another fingerprint than the `active` one, if no
-    /// generation has that fingerprint. Nothing could read or remove it. Its followers must have been discarded.
-    async fn remove_withdrawn_segments(&mut self, active: Fingerprint) -> anyhow::Result<()> {
-        let Some((fingerprint, time)) = self.unregistered_cut.filter(|it| it.0 != active) else {
-            return Ok(());
-        };
-        let admin = self.term.admin;
-        let generations = admin.controller.list_generations().await?;
-        if generations.iter().all(|it| it.fingerprint != fingerprint) {
-            let store = self.term.store.clone();
-            run_blocking(move || store.remove_segments_from(time)).await?;
-            SnapshotUploader::new(&admin.log).remove_segments_from(time).await?;
+    /// Deletes the change log that cuts of any node have started under a fingerprint that is withdrawn. The next
+    /// step repeats a failed attempt.
+    async fn remove_withdrawn_segments(&mut self, active: Fingerprint) {
+        if self.swept_fingerprint == Some(active) {
+            return;
         }
-        self.unregistered_cut = None;
-        Ok(())
+        let Term { admin, store, .. } = self.term;
+        let remove = Box::pin(async {
+            let generations = admin.controller.list_generations().await?;
+            let uploader = SnapshotUploader::new(&admin.log);
+            anyhow::Ok(remove_withdrawn_segments(store, &uploader, &generations, active).await?)
+        });
+        let result = self.generator.follow_during(remove).await;
+        let result = result.inspect_err(|error| {
+            tracing::debug!("cannot delete the change log of a withdrawn policy yet: {error:#}");
+        });
+        self.swept_fingerprint = result.ok().map(|()| active);
     }
 }

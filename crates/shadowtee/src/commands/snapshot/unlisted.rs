@@ -3,8 +3,8 @@
 use std::fs;
 use std::path::Path;
 
-use shadowtee_capture::GenerationId;
-use shadowtee_cluster::Generation;
+use shadowtee_capture::{GenerationId, Timestamp};
+use shadowtee_cluster::{ControllerError, Generation};
 use shadowtee_database::{Snapshot, SnapshotStore, SnapshotUploader, run_blocking};
 
 use crate::commands::options::Admin;
@@ -21,11 +21,32 @@ pub fn mark_registered(generation: &Generation) {
     }
 }
 
-/// Returns the highest ID that a generation of `store` has got. The markers of earlier releases are empty.
-pub fn find_last_id(store: &SnapshotStore) -> GenerationId {
+/// Returns an ID that is at least that of each generation before `timestamp`. Restored controllers have lost the
+/// newest ones, which workers may still use.
+pub async fn find_last_id(
+    admin: &Admin,
+    store: &SnapshotStore,
+    timestamp: Timestamp,
+) -> Result<GenerationId, ControllerError> {
+    let (listed, removed, status) = tokio::try_join!(
+        admin.controller.list_generations(),
+        admin.controller.list_removed_generations(),
+        admin.controller.get_status()
+    )?;
+    let known = listed.iter().chain(&removed);
+    let (last_id, last_timestamp) =
+        (known.clone().map(|it| it.id.0).max(), known.map(|it| it.timestamp).max());
+    // Each generation was in the log before it got the next ID.
+    let uploader = SnapshotUploader::new(&admin.log);
+    let timestamps = uploader.list_snapshot_timestamps().await.unwrap_or_default();
+    let lost_count = timestamps.range(..timestamp).filter(|&&it| Some(it) > last_timestamp).count();
+    let counted_id = GenerationId(last_id.unwrap_or(0) + lost_count as u64);
+    // The log may be restored too. The markers of earlier releases are empty.
+    let partitions = status.workers.iter().flat_map(|worker| &worker.heartbeat.partitions);
+    let used_ids = partitions.flat_map(|partition| partition.generations.clone());
     let entries = fs::read_dir(store.directory()).into_iter().flatten().flatten();
     let markers = entries.flat_map(|it| fs::read_to_string(it.path().join(MARKER_FILE_NAME)));
-    markers.flat_map(|text| text.parse()).max().unwrap_or_default()
+    Ok(markers.flat_map(|text| text.parse()).chain(used_ids).fold(counted_id, Ord::max))
 }
 
 fn read_registered_generation(directory: &Path) -> Option<Generation> {

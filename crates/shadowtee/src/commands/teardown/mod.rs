@@ -86,9 +86,11 @@ async fn find_slots(config: &Config, removes: bool) -> anyhow::Result<Vec<String
 
 /// Whether production's slots or the log nodes show that another host has written the change log since this one.
 async fn is_continued_elsewhere(config: &Config, store: &SnapshotStore) -> bool {
-    for server in config.database.iter().flat_map(shadowtee_snapshot::list_source_servers) {
-        let store = store.for_database(server[0].name.as_deref());
-        if let Ok(true) = shadowtee_snapshot::is_slot_taken_over(&server[0], &store).await {
+    let servers = config.database.iter().flat_map(shadowtee_snapshot::list_source_servers);
+    // The slot of an idle database can stay where it was.
+    for database in servers.flatten() {
+        let store = store.for_database(database.name.as_deref());
+        if let Ok(true) = shadowtee_snapshot::is_slot_taken_over(&database, &store).await {
             return true;
         }
     }

@@ -1,9 +1,11 @@
 //! Follows one database through its replication slot.
 
 mod migrate;
+mod partitions;
 mod schema;
+mod script;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,8 +23,8 @@ use self::schema::Definitions;
 pub(super) use self::schema::SourceTables;
 use super::applier::{AppliedState, Applier};
 use super::changes::ChangeMasker;
-use super::confirmation::Confirmation;
-use super::migration::SchemaHistory;
+use super::confirmation::{self, Confirmation};
+use super::history::{SchemaHistory, Step};
 use super::overlap::{CommitId, Overlap, create_restore_error};
 use super::sampler::Sampler;
 use super::session::{Session, StopCondition};
@@ -48,7 +50,9 @@ pub(super) async fn load_database(
     let mut connection = source.connect_for_replication().await?;
     let wal_identity = Some(connection.identify_system().await?);
     slot_records::add_record(&builder.store, &builder.config, &wal_identity)?;
+    confirmation::forget_position(&builder.store);
     let slot = connection.create_slot(&builder.config.snapshot.slot_name, false).await?;
+    confirmation::record_position(&builder.store, slot.position);
     let view = SourceView::open(&source, Some(&slot.snapshot_name)).await?;
     drop(connection);
     let definitions = Definitions::read(builder, &view, &target.programs).await?;
@@ -99,6 +103,8 @@ pub(super) struct DatabaseStream {
     logged_tables: BTreeMap<(String, String), Vec<String>>,
     /// Whether `masker` is for a schema that the follower may not have.
     needs_migration: bool,
+    /// The deferred drops that the next migration makes at once, because a change does not fit without them.
+    abandoned_steps: BTreeSet<Step>,
     session: Option<Session>,
     /// Whether the current outage has been logged.
     is_disconnected: bool,
@@ -117,16 +123,19 @@ pub(super) struct DatabaseStream {
 impl DatabaseStream {
     pub(super) fn new(
         builder: &SnapshotBuilder,
-        state: State,
+        mut state: State,
         tables: &SourceTables,
         target: &Target,
         log: Option<ChangeLogWriter>,
     ) -> Result<Self> {
         let source = Source::new(&builder.config)?;
+        state.history.upgrade();
         let has_changed = state.layout_digest != Some(tables.compute_layout_digest())
-            || state.table_versions != tables.versions;
+            || state.table_versions != tables.versions
+            || !state.history.transition.is_empty();
         let mut stream = Self {
             needs_migration: state.objects.is_some() && has_changed,
+            abandoned_steps: BTreeSet::new(),
             builder: builder.clone(),
             target: target.select_database(source.database_name()),
             programs: target.programs.clone(),
@@ -168,6 +177,7 @@ impl DatabaseStream {
         target: &Target,
         log: Option<ChangeLogWriter>,
     ) -> Result<Self> {
+        confirmation::record_position(&builder.store, state.applied.position);
         let mut stream = Self::new(builder, state, tables, target, log)?;
         stream.log_context();
         stream.is_unverified = true;
@@ -224,6 +234,10 @@ impl DatabaseStream {
 
     pub(super) fn is_generation_outdated(&self) -> bool {
         self.state.history.is_generation_outdated
+    }
+
+    pub(super) fn is_generation_incompatible(&self) -> bool {
+        self.state.history.is_generation_incompatible
     }
 
     pub(super) fn check_divergence(&self) -> Result<()> {
@@ -335,17 +349,9 @@ impl DatabaseStream {
                     drop(session);
                     Box::pin(self.migrate_schema(Some(conflict))).await?;
                 }
-                result => break result.map(|()| self.session = Some(session))?,
+                result => return result.map(|()| self.session = Some(session)),
             }
         }
-        let history = &mut self.state.history;
-        if !history.creator_ids.is_empty()
-            && self.applier.applied.position >= history.adoption_position
-        {
-            history.creator_ids.clear();
-            self.masker.lock().forget_creators();
-        }
-        Ok(())
     }
 
     /// Fails unless the server of `connection` has every transaction that the follower has applied.
@@ -418,7 +424,8 @@ impl DatabaseStream {
     /// Continues the log in the segment of the generation at `timestamp`, which has all that is applied.
     pub(super) fn start_segment(&mut self, timestamp: Timestamp) -> Result<()> {
         let history = &mut self.state.history;
-        history.is_generation_outdated = !history.required_columns.is_empty();
+        history.is_generation_outdated = !history.transition.deferred_steps.is_empty();
+        history.is_generation_incompatible = false;
         let context = self.encode_context();
         self.applier.start_segment(&self.builder.store, timestamp, context)
     }

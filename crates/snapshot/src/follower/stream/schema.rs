@@ -10,15 +10,16 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::{DatabaseStream, list_file_nodes};
 use crate::build::{SchemaDefinition, SchemaObjects, SourceView, select_tables};
-use crate::error::{Result, SnapshotError};
+use crate::error::{Result, SchemaConflict, SnapshotError};
+use crate::follower::history::{SchemaHistory, Step};
 use crate::follower::overlap::create_restore_error;
 use crate::follower::table_versions::{TableVersions, read_table_versions};
 use crate::schema::DatabaseSchema;
-use crate::{SnapshotBuilder, Source, quote_identifier};
+use crate::{SnapshotBuilder, Source};
 
 const MAX_SCHEMA_CHECK_INTERVAL: Duration = Duration::from_mins(5);
-/// A generation fails if production's schema changes again after this many migrations.
-const MAX_MIGRATION_COUNT: usize = 3;
+/// A generation fails if production's schema changes again after this many migrations. One change can take two.
+const MAX_MIGRATION_COUNT: usize = 6;
 
 /// Production's tables at one moment.
 pub(in crate::follower) struct SourceTables {
@@ -70,8 +71,12 @@ impl Definitions {
 }
 
 impl DatabaseStream {
-    /// Starts a schema check if one is due, and evaluates one that has ended.
+    /// Completes a migration once the stream allows that, starts a schema check if one is due, and evaluates one
+    /// that has ended.
     pub(super) async fn poll_schema_check(&mut self) -> Result<()> {
+        if !self.state.history.transition.is_empty() && self.has_passed_catalog() {
+            return self.migrate_schema(Some(SchemaConflict::Catalog)).await;
+        }
         if let Some(task) = self.schema_check.take_if(|task| task.is_finished()) {
             self.schema_checked_at = Instant::now();
             let definitions = task.await.expect("a schema check does not panic");
@@ -126,12 +131,15 @@ impl DatabaseStream {
         let result = async {
             for _ in 0..=MAX_MIGRATION_COUNT {
                 if self.check_definitions(definitions).await? {
-                    return match self.state.history.detached_oids.is_empty() {
-                        true => self.add_null_constraints().await,
-                        false => {
-                            Err(SnapshotError::Diverged("it lacks a detached partition".into()))
-                        }
-                    };
+                    self.check_contents()?;
+                    if self.state.history.transition.deferred_steps.is_empty() {
+                        return Ok(());
+                    }
+                    self.catch_up().await?;
+                    while !self.has_passed_catalog() {
+                        self.catch_up().await?;
+                    }
+                    self.migrate_schema(None).await?;
                 }
                 definitions = self.read_definitions().await;
             }
@@ -141,32 +149,13 @@ impl DatabaseStream {
         self.record_divergence(result)
     }
 
-    /// Makes the `required_columns` of the history `NOT NULL`, once the stream has passed their backfill.
-    async fn add_null_constraints(&mut self) -> Result<()> {
-        let columns = self.state.history.required_columns.clone();
-        if columns.is_empty() {
-            return Ok(());
-        }
-        self.catch_up().await?;
-        let format_statement = |(oid, name): &(u32, String)| {
-            let table = self.state.objects.as_ref()?.tables.get(oid);
-            let table = table.filter(|table| table.columns.contains_key(name))?.quote_name();
-            Some(format!("ALTER TABLE {table} ALTER {} SET NOT NULL;\n", quote_identifier(name)))
-        };
-        let script = String::from_iter(columns.iter().filter_map(format_statement));
-        self.target.execute_migration(&script).await?;
-        self.applier.log_migration(&script);
-        self.state.history.required_columns.retain(|column| !columns.contains(column));
-        self.log_context();
-        Ok(())
-    }
-
-    /// Whether `objects` lacks a table or a column that the follower has.
-    fn has_removed_columns(&self, objects: &SchemaObjects) -> bool {
-        self.state.objects.iter().flat_map(|known| &known.tables).any(|(oid, known)| {
-            let table = objects.tables.get(oid);
-            table.is_none_or(|it| known.columns.keys().any(|name| !it.columns.contains_key(name)))
-        })
+    /// Fails if the follower can continue the log, but a generation of it could differ from production.
+    pub(in crate::follower) fn check_contents(&mut self) -> Result<()> {
+        let history = &self.state.history;
+        let reason =
+            (!history.detached_oids.is_empty()).then(|| "it lacks a detached partition".into());
+        let reason = reason.or(history.reload_reason.clone());
+        self.record_divergence(reason.map_or(Ok(()), |reason| Err(SnapshotError::Diverged(reason))))
     }
 
     /// Returns false if the follower's schema had to change, so that `definitions` may be outdated.
@@ -176,29 +165,21 @@ impl DatabaseStream {
             return self.catch_up().await.map(|()| false);
         }
         let Definitions { digest, objects, file_nodes } = definitions?;
+        let SchemaHistory { transition, .. } = &self.state.history;
+        let is_copied = |oid: &&u32| !transition.deferred_steps.contains(&Step::DropTable(**oid));
         if digest != self.state.definition_digest
-            || !file_nodes.keys().eq(self.state.file_nodes.keys())
+            || !file_nodes.keys().eq(self.state.file_nodes.keys().filter(is_copied))
+            || self.state.objects.as_ref().is_some_and(|objects| objects.role_hashes.is_none())
         {
-            // The stream can still have changes of what is dropped, which only the current masker can read.
-            if !self.needs_migration && self.has_removed_columns(&objects) {
-                self.catch_up().await?;
-            }
             self.migrate_schema(None).await?;
             return Ok(false);
         }
         self.is_unverified = false;
         if self.state.objects.is_none() {
-            self.state.objects = Some(objects.clone());
+            self.state.objects = Some(objects);
             self.log_context();
         }
-        // The tables that have had a column which the follower has never seen.
-        let mut attribute_counts = BTreeMap::new();
-        for (oid, known) in self.state.objects.iter().flat_map(|objects| &objects.tables) {
-            let count = objects.tables.get(oid).map(|table| table.attribute_count);
-            attribute_counts
-                .extend(count.filter(|&it| it > known.attribute_count).map(|it| (*oid, it)));
-        }
-        if file_nodes == self.state.file_nodes && attribute_counts.is_empty() {
+        if file_nodes.iter().all(|(oid, node)| self.state.file_nodes.get(oid) == Some(node)) {
             return Ok(true);
         }
         // A truncation changes the file node too, and is in the stream. So are the rows of a
@@ -206,10 +187,6 @@ impl DatabaseStream {
         self.catch_up().await?;
         if digest != self.state.definition_digest {
             return Ok(false);
-        }
-        // The stream has passed those columns, so a later one cannot get their values.
-        for (oid, known) in self.state.objects.iter_mut().flat_map(|objects| &mut objects.tables) {
-            known.attribute_count = *attribute_counts.get(oid).unwrap_or(&known.attribute_count);
         }
         let known_oids = BTreeSet::from_iter(
             self.applier.applied.truncated_tables.union(&self.state.history.detached_oids),
@@ -228,7 +205,7 @@ impl DatabaseStream {
             .applied
             .truncated_tables
             .retain(|oid| current_nodes.get(oid) != file_nodes.get(oid));
-        self.state.file_nodes = file_nodes;
+        self.state.file_nodes.extend(file_nodes);
         self.log_context();
         Ok(true)
     }
