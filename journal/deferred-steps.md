@@ -23,6 +23,7 @@ The constraint then existed before the stream's position and after it, under one
 - A change that the follower refuses is first taken for a sign of a dropped constraint, and then of a drop that cannot wait. Only then does the log end.
 - A doubt about a new table or column does not end the log, since no generation has it. It makes the next cut reload.
 - A worker's generation can refuse a change that an altered definition allows. Before, the divergence caused a generation at once, so such a migration now does too, without reading production's tables.
+- The digests of an earlier state are not converted, since this release's masking algorithm reloads every earlier follower anyway.
 
 ## Options
 
@@ -40,6 +41,8 @@ They were compared by reasoning. Only the last was built.
 
 - That the dump's WAL position is always reached. The WAL can stay unflushed before it, so the log's completeness through the dump's time counts too.
 - That a new column after an unseen one should always cause a reload. A framework's migrations often add, drop and add columns of a table without rows, so only a value in the stream does.
+- That the log can continue across a replaced view or function. An earlier generation then answers differently, and nothing shows it (ONBOARD-1).
+- That a retained table needs no further step. The random test dropped a column and then its table, and the insert between the two was lost.
 
 ## Verification
 

@@ -7,6 +7,6 @@
   switch on before it answers. Shard 0 keeps that version too, for when no agent has it.
 - **Rejected:** The log alone, which may be down or restored too. Disabling copying after every reboot of a controller, which stops capturing
   without a reason.
-- **Not covered:** The log is restored too, and every agent has lost its process and its cache.
+- **Not covered:** The log is restored too, and every agent has lost its process and its cache. [Nothing tells that from a reboot](../limits-of-following.md).
 - **Cost:** An agent that was offline during the restore can turn the switch on again after `apply --enable`. So can any agent's certificate.
 - **Test:** `a_restored_controller_takes_the_kill_switch_from_an_agent`, `operations/restored_controller_undoes_kill_switch.py`.

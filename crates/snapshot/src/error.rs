@@ -80,7 +80,7 @@ pub enum SnapshotError {
 }
 
 /// How a change in the stream differs from the follower's schema.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum SchemaConflict {
     /// It is of an unknown relation, with this unquoted schema and name.
     Relation((String, String)),
@@ -95,6 +95,8 @@ pub enum SchemaConflict {
     },
     /// It has a value that may be of a dropped column with the same name, as this text says.
     DoubtfulValue(String),
+    /// The catalog has another function, view, policy or enum.
+    Definition,
     /// The catalog shows a change that the follower may not have to repeat.
     Catalog,
     /// The follower diverges for this reason, unless it can repeat a change of the schema.

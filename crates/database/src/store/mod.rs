@@ -46,6 +46,7 @@ const FOLLOWER_DIRECTORY: &str = ".follower";
 const SLOT_MARKER_FILE: &str = ".slot";
 const SLOT_POSITION_FILE: &str = ".slot.position";
 const EMPTY_TABLES_FILE: &str = ".empty_tables";
+const VIOLATIONS_FILE: &str = ".violations";
 const SERVER_LOCK_FILE: &str = ".server.lock";
 /// Marks a snapshot whose original is on another machine.
 const FETCHED_MARKER_FILE: &str = "fetched";
@@ -414,6 +415,7 @@ impl SnapshotStore {
             SLOT_MARKER_FILE,
             SERVER_LOCK_FILE,
             EMPTY_TABLES_FILE,
+            VIOLATIONS_FILE,
             ".cut-",
         ];
         let is_snapshot = name.split_once("Z-").is_some_and(|(time, checksum)| {
@@ -438,6 +440,11 @@ impl SnapshotStore {
     /// Returns the file that says which tables `empty_tables` has matched.
     pub fn get_empty_tables_path(&self) -> PathBuf {
         self.get_database_entry(EMPTY_TABLES_FILE)
+    }
+
+    /// Returns the file that says which constraints masked rows have violated.
+    pub fn get_violations_path(&self) -> PathBuf {
+        self.get_database_entry(VIOLATIONS_FILE)
     }
 
     /// Whether production may have the follower's replication slot. Earlier releases have only the

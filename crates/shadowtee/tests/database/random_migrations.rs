@@ -57,9 +57,9 @@ const MIGRATIONS: [&str; 25] = [
     "UPDATE {table} SET {column} = 1; ALTER TABLE {table} ADD CONSTRAINT k{step} FOREIGN KEY ({column}) REFERENCES progress",
     "CREATE TABLE t{step} (id serial PRIMARY KEY, a int, b int NOT NULL DEFAULT 3); INSERT INTO t{step} (a) VALUES (7), (7)",
     "UPDATE {table} SET {column} = {column}; DROP TABLE {table} CASCADE",
-    "DROP VIEW IF EXISTS totals CASCADE; CREATE VIEW totals AS SELECT sum({column}) AS total FROM {table};
-     CREATE VIEW doubled AS SELECT 2 * total AS total FROM totals",
-    "CREATE OR REPLACE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM {step}; RETURN NEW; END';
+    "CREATE VIEW v{step} AS SELECT sum({column}) AS total FROM {table};
+     CREATE VIEW w{step} AS SELECT 2 * total AS total FROM v{step}",
+    "CREATE OR REPLACE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
      CREATE OR REPLACE TRIGGER touch BEFORE UPDATE OF {column} ON {table} FOR EACH ROW EXECUTE FUNCTION touch()",
     "DROP FUNCTION touch CASCADE",
     "ALTER TYPE status ADD VALUE 's{step}' BEFORE 'paid'",

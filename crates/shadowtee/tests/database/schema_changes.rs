@@ -159,6 +159,55 @@ async fn a_label_ends_the_log_only_for_an_enum_that_is_masked() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_replaced_definition_ends_the_log_at_once_and_needs_no_reload() {
+    let function = "CREATE OR REPLACE FUNCTION get_fee() RETURNS int RETURN";
+    let script = format!(
+        "SET ROLE app; CREATE TABLE orders (id int PRIMARY KEY); {function} 1;
+         CREATE VIEW fees AS SELECT get_fee() AS fee; CREATE VIEW totals AS TABLE fees"
+    );
+    let mut followed = Followed::start(&find_system_programs(), &script, KEEP_ALL_POLICY).await;
+    let query = "SELECT fee, system_identifier FROM totals, pg_control_system()";
+    let first_row = followed.fixture.start_shadow_on(&followed.snapshot).await.query(query).await;
+    assert_eq!(count_rows_until_end(&mut followed, &format!("{function} 1")).await, None);
+    let view = "CREATE OR REPLACE VIEW fees AS SELECT get_fee() + 1 AS fee";
+    for (change, fee) in [(&*format!("{function} 2"), "2|"), (view, "3|")] {
+        assert_eq!(count_rows_until_end(&mut followed, change).await, Some(0), "{change}");
+        reload_follower(&mut followed).await;
+        let row = followed.fixture.start_shadow_on(&followed.snapshot).await.query(query).await;
+        assert_eq!(row, first_row.replace("1|", fee));
+    }
+    assert_eq!(
+        count_rows_until_end(&mut followed, "ALTER TABLE orders SET UNLOGGED").await,
+        Some(0)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_constraint_that_a_column_without_a_rule_violates_is_not_enforced() {
+    let script = "SET ROLE app; CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (7001)";
+    let mut followed =
+        Followed::start(&find_system_programs(), script, "table.accounts.keep = ['id']").await;
+    for change in [
+        "SET ROLE app; ALTER TABLE accounts ADD tier text DEFAULT 'basic' CHECK (tier IN ('basic', 'gold')),
+             ADD visits int DEFAULT 12 CHECK (visits >= 0);
+         CREATE TABLE wallets (id int PRIMARY KEY, account_id int REFERENCES accounts,
+             status text CHECK (status IN ('open')));
+         INSERT INTO wallets VALUES (1, 7001)",
+        "UPDATE wallets SET status = 'open'",
+    ] {
+        assert_eq!(count_rows_until_end(&mut followed, change).await, None, "{change}");
+        reload_follower(&mut followed).await;
+    }
+    let query = "SELECT conname FROM pg_constraint WHERE pg_get_constraintdef(oid) = 'CHECK (true)' ORDER BY 1";
+    for snapshot in
+        [followed.snapshot.clone(), followed.fixture.builder.create_snapshot().await.unwrap()]
+    {
+        let names = followed.fixture.start_shadow_on(&snapshot).await.query(query).await;
+        assert_eq!(names, "accounts_tier_check\nwallets_account_id_fkey\nwallets_status_check");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the generation has the first table's row")]
 async fn a_table_that_one_transaction_creates_twice_has_the_second_ones_rows() {
     let mut followed = start_followed().await;

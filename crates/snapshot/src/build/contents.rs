@@ -5,7 +5,8 @@ use std::collections::HashSet;
 const DEPENDENCIES_PREFIX: &str = ";\tdepends on:";
 /// Kinds of entries that can belong to an extension's object without depending on its entry.
 const ATTACHMENT_KINDS: [&str; 4] = ["ACL ", "DEFAULT ACL ", "POLICY ", "ROW SECURITY "];
-const CONSTRAINT_KINDS: [&str; 3] = ["CHECK CONSTRAINT ", "CONSTRAINT ", "INDEX "];
+const CONSTRAINT_KINDS: [&str; 4] =
+    ["CHECK CONSTRAINT ", "CONSTRAINT ", "FK CONSTRAINT ", "INDEX "];
 
 #[derive(Clone)]
 pub(super) struct Entry {

@@ -1,6 +1,6 @@
 //! Reads production's schema as [`SchemaObjects`], with the SQL that creates each of them.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::hash::{Hash, Hasher};
 
 use shadowtee_database::{Programs, SqlContext};
@@ -10,12 +10,12 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::archive::SchemaArchive;
 use super::globals::Globals;
-use super::objects::{ColumnDigest, EntryDigest, SchemaObjects, TableDigest};
+use super::objects::{ColumnDigest, EntryDigest, STAMP_QUERY, SchemaObjects, TableDigest};
 use super::table_parts::{ColumnLine, SplitTable};
 use super::{SourceView, select_tables};
 use crate::SnapshotBuilder;
 use crate::error::Result;
-use crate::schema::{DatabaseSchema, Table, UnenforcedConstraint, list_unenforced_constraints};
+use crate::schema::{DatabaseSchema, Table, UnenforcedConstraint};
 
 /// Everything in a snapshot of one database except its rows and sequence values.
 pub(crate) struct SchemaDefinition {
@@ -26,10 +26,8 @@ pub(crate) struct SchemaDefinition {
     pub(crate) column_lines: HashMap<(u32, String), ColumnLine>,
     /// By description, the SQL of each entry that is a part of a `CREATE TABLE` or has a placeholder.
     pub(crate) own_statements: BTreeMap<String, String>,
-    /// By description, the table's OID and the column's name for each entry that is a part of a `CREATE TABLE`.
-    pub(crate) part_owners: BTreeMap<String, (u32, Option<String>)>,
-    /// By description, the `hash` of each table's entry in a state before version 6.
-    legacy_hashes: HashMap<String, u64>,
+    /// By description, the table's OID for each entry that is a part of a `CREATE TABLE`.
+    pub(crate) part_owners: BTreeMap<String, u32>,
     globals: Globals,
     archive: SchemaArchive,
 }
@@ -65,9 +63,7 @@ impl SchemaDefinition {
         let column_versions: String = row.describe_sql("read production's columns")?.get(0);
         let object_rows = view.client.query(include_str!("drop_statements.sql"), &[]).await;
         let object_rows = object_rows.describe_sql("list production's objects")?;
-        let tables = Vec::from_iter(&schema.tables);
-        let unenforced =
-            list_unenforced_constraints(&view.client, &tables, &builder.masker).await?;
+        let unenforced = builder.list_placeholders(&view.client, schema).await?;
         let (lines, statements) = tokio::try_join!(
             archive.list_definitions(programs),
             archive.list_statements(programs)
@@ -76,7 +72,7 @@ impl SchemaDefinition {
         let description = globals.describe(|_| true);
         let objects = SchemaObjects {
             global_digest: compute_hash((ALGORITHM_VERSION, &description)),
-            role_hashes: Some(globals.role_statements.iter().map(compute_hash).collect()),
+            role_hashes: globals.role_statements.iter().map(compute_hash).collect(),
             ..SchemaObjects::default()
         };
         let mut definition = Self {
@@ -85,13 +81,16 @@ impl SchemaDefinition {
             column_lines: HashMap::new(),
             own_statements: BTreeMap::new(),
             part_owners: BTreeMap::new(),
-            legacy_hashes: HashMap::new(),
             globals,
             archive,
         };
         definition.add_entries(schema, statements, &object_rows);
         definition.add_placeholders(&unenforced);
         definition.add_tables(schema, &column_versions);
+        let oids = definition.objects.list_stamped_oids();
+        let row = view.client.query_one(STAMP_QUERY, &[&oids, &true]).await;
+        definition.objects.definition_stamp =
+            row.describe_sql("read production's definitions")?.get(0);
         Ok(definition)
     }
 
@@ -142,8 +141,6 @@ impl SchemaDefinition {
         description: &str,
         split: SplitTable,
     ) -> Vec<String> {
-        self.legacy_hashes
-            .insert(description.into(), compute_hash((0u64, split.lines_with_checks)));
         let lines = split.column_lines.into_iter();
         self.column_lines.extend(lines.map(|(name, line)| ((table.oid, name), line)));
         for part in split.parts {
@@ -156,7 +153,7 @@ impl SchemaDefinition {
                 ..EntryDigest::default()
             };
             self.objects.entries.insert(part.description.clone(), digest);
-            self.part_owners.insert(part.description.clone(), (table.oid, part.column_name));
+            self.part_owners.insert(part.description.clone(), table.oid);
             self.own_statements.insert(part.description, part.create_statement);
         }
         split.other_lines
@@ -212,54 +209,9 @@ impl SchemaDefinition {
         }
     }
 
-    /// Converts `old`, of a state before version 6, as far as it equals this definition of `schema`. Its follower
-    /// lacks the `NOT NULL` of `nullable_columns`.
-    pub(crate) fn upgrade_objects(
-        &self,
-        old: &mut SchemaObjects,
-        schema: &DatabaseSchema,
-        nullable_columns: &BTreeSet<(u32, String)>,
-    ) {
-        let mut equal_owners = BTreeSet::new();
-        for (description, entry) in &mut old.entries {
-            let index_name = entry.index_name.take();
-            entry.drop_statement = index_name.map(|name| format!("DROP INDEX IF EXISTS {name};"));
-            let Some(new_entry) = self.objects.entries.get(description) else { continue };
-            if entry.hash == *self.legacy_hashes.get(description).unwrap_or(&new_entry.hash) {
-                equal_owners.insert((entry.oid, None));
-                *entry = EntryDigest { oid: entry.oid, ..new_entry.clone() };
-            }
-        }
-        for table in &schema.tables {
-            let Some(old_table) = old.tables.get_mut(&table.oid) else { continue };
-            for column in &table.columns {
-                let line = self.column_lines.get(&(table.oid, column.name.clone()));
-                let hash = compute_hash((line.map(|line| &line.text), &column.type_name));
-                if let Some(old_column) = old_table.columns.get_mut(&column.name)
-                    && old_column.hash == hash
-                {
-                    old_column.hash = self.objects.tables[&table.oid].columns[&column.name].hash;
-                    equal_owners.insert((table.oid, Some(column.name.clone())));
-                }
-            }
-        }
-        for (description, owner) in &self.part_owners {
-            let entry = &self.objects.entries[description];
-            let is_nullable = |name| nullable_columns.contains(&(owner.0, name));
-            let is_missing =
-                entry.restriction_id.is_some() && owner.1.clone().is_some_and(is_nullable);
-            if equal_owners.contains(owner) && !is_missing {
-                old.entries.insert(description.clone(), entry.clone());
-            }
-        }
-        old.role_hashes.clone_from(&self.objects.role_hashes);
-    }
-
     /// Returns the SQL that adds the roles and memberships which `old` lacks, or `None` if its other globals differ.
     pub(crate) fn format_added_roles(&self, old: &SchemaObjects) -> Option<String> {
-        let is_old = |statement: &String| {
-            old.role_hashes.as_ref().is_some_and(|it| it.contains(&compute_hash(statement)))
-        };
+        let is_old = |statement: &String| old.role_hashes.contains(&compute_hash(statement));
         // Another database of the same server may have added the role.
         let format_statement = |statement| {
             format!(

@@ -13,6 +13,7 @@ mod servers;
 mod table_parts;
 mod target;
 mod view;
+mod violations;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -29,14 +30,16 @@ use self::archive::SchemaArchive;
 pub(crate) use self::definition::SchemaDefinition;
 pub(crate) use self::empty_tables::match_empty_tables;
 use self::globals::Globals;
-pub(crate) use self::objects::{EntryDigest, SchemaObjects, TableDigest};
+pub(crate) use self::objects::{
+    DEFINITION_KINDS, EntryDigest, STAMP_QUERY, SchemaObjects, TableDigest,
+};
 use self::sequences::Sequences;
 pub(crate) use self::servers::UnfollowedStores;
 pub use self::servers::list_source_servers;
 pub(crate) use self::target::{Target, TargetDatabase};
 pub(crate) use self::view::SourceView;
 use crate::error::{Result, SnapshotError};
-use crate::schema::{DatabaseSchema, Table, list_unenforced_constraints, read_major_version};
+use crate::schema::{DatabaseSchema, Table, read_major_version};
 use crate::source::LockMonitor;
 use crate::{Phase, Progress, Source};
 
@@ -121,6 +124,19 @@ impl SnapshotBuilder {
         view: SourceView,
         target: &Target,
     ) -> Result<BTreeMap<String, String>> {
+        let result = self.copy_database(view, target).await;
+        match &result {
+            Ok(_) => self.record_load(),
+            Err(error) => _ = self.record_violation(&error.to_string()),
+        }
+        result
+    }
+
+    async fn copy_database(
+        &self,
+        view: SourceView,
+        target: &Target,
+    ) -> Result<BTreeMap<String, String>> {
         let load = Box::pin(async {
             let (schema, mut globals, archive) = tokio::try_join!(
                 DatabaseSchema::read(&view.client),
@@ -130,9 +146,7 @@ impl SnapshotBuilder {
             self.check_empty_tables(&schema, &[])?;
             let tables = select_tables(&self.config, &schema);
             let copies = rows::plan_copies(self, &view, &schema, &tables, target).await?;
-            let all_tables = Vec::from_iter(&schema.tables);
-            let unenforced =
-                list_unenforced_constraints(&view.client, &all_tables, &self.masker).await?;
+            let unenforced = self.list_placeholders(&view.client, &schema).await?;
             globals.remove_missing_locales(target).await?;
             globals.create_database(target).await?;
             let archive = archive.restore_definitions(target, &globals, &unenforced).await?;

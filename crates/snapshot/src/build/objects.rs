@@ -7,6 +7,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::quote_identifier;
 
+pub(crate) const STAMP_QUERY: &str = include_str!("definition_stamp.sql");
+/// The entries whose text decides what a query returns.
+pub(crate) const DEFINITION_KINDS: [&str; 5] =
+    ["FUNCTION ", "PROCEDURE ", "VIEW ", "MATERIALIZED VIEW ", "POLICY "];
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct SchemaObjects {
     /// Of the roles, the parameters and the masking algorithm.
@@ -16,9 +21,11 @@ pub(crate) struct SchemaObjects {
     pub(crate) entries: BTreeMap<String, EntryDigest>,
     /// By OID.
     pub(crate) tables: BTreeMap<u32, TableDigest>,
-    /// Of each statement that creates a role or a membership. A state before version 6 lacks it, and its hashes
-    /// of tables and columns include their checks, defaults and `NOT NULL`.
-    pub(crate) role_hashes: Option<BTreeSet<u64>>,
+    /// Of each statement that creates a role or a membership.
+    #[serde(default)]
+    pub(crate) role_hashes: BTreeSet<u64>,
+    /// The result of [`STAMP_QUERY`] for their content. A state before version 6 lacks it.
+    pub(crate) definition_stamp: Option<String>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -38,9 +45,6 @@ pub(crate) struct EntryDigest {
     /// The SQL literal of each label, if it is an enum.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) labels: Vec<String>,
-    /// The quoted name of an index, in a state before version 6.
-    #[serde(skip_serializing)]
-    pub(super) index_name: Option<String>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +102,15 @@ impl TableDigest {
 }
 
 impl SchemaObjects {
+    /// Returns the first parameter of [`STAMP_QUERY`].
+    pub(crate) fn list_stamped_oids(&self) -> Vec<u32> {
+        let entries = self.entries.iter().filter(|(description, entry)| {
+            !entry.labels.is_empty()
+                || DEFINITION_KINDS.iter().any(|it| description.starts_with(it))
+        });
+        entries.map(|(_, entry)| entry.oid).collect()
+    }
+
     /// Returns the descriptions of the tables with `oids`, and of every entry that depends on one of them.
     pub(crate) fn list_dependents(&self, oids: &BTreeSet<u32>) -> BTreeSet<String> {
         let tables = self.entries.iter().filter(|(description, entry)| {

@@ -8,8 +8,6 @@ use crate::schema::{Column, ConstraintKind, Table};
 /// A check, a default or a `NOT NULL`.
 pub(super) struct TablePart {
     pub(super) description: String,
-    /// The column whose line has it.
-    pub(super) column_name: Option<String>,
     pub(super) create_statement: String,
     pub(super) drop_statement: String,
     /// As in `drop_statements.sql`. That of a check is its OID.
@@ -26,8 +24,7 @@ pub(crate) struct ColumnLine {
 pub(super) struct SplitTable {
     /// By name. An inherited column has none.
     pub(super) column_lines: BTreeMap<String, ColumnLine>,
-    /// The entry's lines without the columns, and without the checks too.
-    pub(super) lines_with_checks: Vec<String>,
+    /// The entry's lines without the columns and the checks.
     pub(super) other_lines: Vec<String>,
     pub(super) parts: Vec<TablePart>,
 }
@@ -73,21 +70,14 @@ fn is_always_required(table: &Table, column: &Column) -> bool {
 impl SplitTable {
     /// `lines` are those of the entry of `table`. A partition lacks the restrictions that it inherits from `root`.
     pub(super) fn new(table: &Table, root: Option<&Table>, lines: Vec<String>) -> Self {
-        let mut split = Self {
-            column_lines: BTreeMap::new(),
-            lines_with_checks: Vec::new(),
-            other_lines: Vec::new(),
-            parts: Vec::new(),
-        };
+        let mut split =
+            Self { column_lines: BTreeMap::new(), other_lines: Vec::new(), parts: Vec::new() };
         for line in &lines {
             let line = line.trim_end_matches(',');
             let text = line.strip_prefix("    ").unwrap_or_default();
             if let Some(column) = table.columns.iter().find(|it| starts_with_name(text, &it.name)) {
                 split.add_column(table, root, column, text);
-                continue;
-            }
-            split.lines_with_checks.push(line.into());
-            if !split.add_check(table, root, text) {
+            } else if !split.add_check(table, root, text) {
                 split.other_lines.push(line.into());
             }
         }
@@ -104,7 +94,6 @@ impl SplitTable {
             let alter = format!("ALTER TABLE {scope}{table_name} ALTER {name}");
             self.parts.push(TablePart {
                 description: format!("{clause} {table_name} {name}"),
-                column_name: Some(column.name.clone()),
                 create_statement: format!("{alter} SET {clause} {value};"),
                 drop_statement: format!("{alter} DROP {clause};"),
                 restriction_id,
@@ -135,7 +124,6 @@ impl SplitTable {
             let (table_name, name) = (table.name.quote(), quote_identifier(&check.name));
             self.parts.push(TablePart {
                 description: format!("CHECK {table_name} {name}"),
-                column_name: None,
                 create_statement: format!("ALTER TABLE {table_name} ADD {text};"),
                 drop_statement: format!(
                     "ALTER TABLE {table_name} DROP CONSTRAINT IF EXISTS {name};"

@@ -19,7 +19,7 @@ pub(super) fn defer_steps(
 ) -> BTreeSet<Step> {
     let mut steps = BTreeSet::new();
     let mut try_defer = |step: Step| !is_due(&step) && steps.insert(step);
-    let dropped_oids = retain_tables(old, new, &mut try_defer);
+    let dropped_oids = retain_tables(old, new, &is_due, &mut try_defer);
     let dropped_parts = old.list_dependents(&dropped_oids);
     for (description, entry) in &old.entries {
         if !new.entries.contains_key(description)
@@ -55,6 +55,7 @@ pub(super) fn defer_steps(
 fn retain_tables(
     old: &SchemaObjects,
     new: &mut SchemaObjects,
+    is_due: &impl Fn(&Step) -> bool,
     try_defer: &mut impl FnMut(Step) -> bool,
 ) -> BTreeSet<u32> {
     let new_names = BTreeSet::from_iter(new.tables.values().map(|table| table.name.clone()));
@@ -73,7 +74,9 @@ fn retain_tables(
                 }
             }
             None if !has_name(old_table) && try_defer(Step::DropTable(oid)) => {
-                new.tables.insert(oid, old_table.clone());
+                let mut table = old_table.clone();
+                table.columns.retain(|name, _| !is_due(&Step::DropColumn(oid, name.clone())));
+                new.tables.insert(oid, table);
             }
             None => _ = dropped_oids.insert(oid),
         }

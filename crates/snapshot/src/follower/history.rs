@@ -36,7 +36,7 @@ pub(super) struct CatalogPoint {
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(super) struct Transition {
-    /// That of the last migration. A state before version 6 lacks it.
+    /// That of the last migration.
     pub(super) catalog_point: Option<CatalogPoint>,
     pub(super) deferred_steps: BTreeSet<Step>,
     /// By a table's OID: the masked value of each added column in the rows that precede it.
@@ -73,14 +73,6 @@ pub(super) struct SchemaHistory {
     /// By a table's OID, the fields that are skipped.
     pub(super) dropped_columns: BTreeMap<u32, BTreeSet<String>>,
     pub(super) transition: Transition,
-    /// A state before version 6 has these two in place of `transition`.
-    #[serde(skip_serializing)]
-    added_columns: BTreeMap<u32, BTreeMap<String, Option<String>>>,
-    #[serde(skip_serializing)]
-    creator_ids: BTreeMap<u32, u32>,
-    /// In a state of version 5, a table's OID and an added column that lacks production's `NOT NULL`.
-    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
-    pub(super) required_columns: BTreeSet<(u32, String)>,
     /// Why a new table or column may have other values than production's. No generation has it, so the log
     /// continues until the next cut.
     pub(super) reload_reason: Option<String>,
@@ -91,12 +83,6 @@ pub(super) struct SchemaHistory {
 }
 
 impl SchemaHistory {
-    /// Converts the fields of a state before version 6.
-    pub(super) fn upgrade(&mut self) {
-        self.transition.added_columns.append(&mut self.added_columns);
-        self.transition.creator_ids.append(&mut self.creator_ids);
-    }
-
     /// Skips the changes of `name`, which the stream has and production's tables do not include.
     pub(super) fn ignore_relation(&mut self, name: TableName) -> Result<(), String> {
         // A generation has the table that those changes may belong to.

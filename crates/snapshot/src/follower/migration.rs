@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::history::{SchemaHistory, TableName, Transition};
-use crate::build::{EntryDigest, SchemaObjects, TableDigest};
+use crate::build::{DEFINITION_KINDS, EntryDigest, SchemaObjects, TableDigest};
 
 /// Entries that a snapshot omits or replaces, or whose effects are not in the stream.
 const UNSUPPORTED_KINDS: [&str; 4] = ["EXTENSION ", "SERVER ", "FOREIGN ", "EVENT TRIGGER "];
@@ -70,6 +70,8 @@ pub(super) struct Migration {
     pub(super) has_other_changes: bool,
     /// Whether it alters or removes an entry on which the result of a statement depends.
     pub(super) is_incompatible: bool,
+    /// Whether an earlier generation would answer a query differently, without any error.
+    pub(super) has_new_definition: bool,
 }
 
 /// Gives each table of `empty_names` that production has created again its new OID in `old`, so that it is
@@ -194,6 +196,8 @@ impl Migration {
                 Some(_) => _ = replaced_descriptions.insert(description.clone()),
             }
             self.has_other_changes |= !description.starts_with("INDEX ATTACH ");
+            self.has_new_definition |= find_kind(&DEFINITION_KINDS, description).is_some()
+                && new.entries.get(description).is_some_and(|it| it.hash != entry.hash);
             self.is_incompatible |= find_kind(&PASSIVE_KINDS, description).is_none()
                 || description.starts_with("INDEX ") && entry.restriction_id.is_some();
         }

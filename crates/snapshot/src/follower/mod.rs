@@ -11,6 +11,7 @@ mod changes;
 mod confirmation;
 mod cut;
 mod deferral;
+mod definitions;
 mod history;
 mod migration;
 mod overlap;

@@ -23,6 +23,8 @@ use crate::schema::QualifiedName;
 /// Exists only while the cluster is cleanly stopped and on disk.
 const STATE_FILE: &str = "state.json";
 pub(super) const STATE_FORMAT_VERSION: u32 = 6;
+/// From this version, each check, default and `NOT NULL` is an entry of `objects`.
+pub(super) const MIN_OBJECTS_VERSION: u32 = 6;
 
 /// What identifies the content of one of the follower's databases.
 #[derive(Clone, Serialize, Deserialize)]

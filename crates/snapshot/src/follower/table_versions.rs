@@ -13,24 +13,25 @@ use tokio_postgres::{Client, Row, SimpleQueryMessage, Statement};
 
 use super::batch::Batch;
 use super::changes::WriteSummary;
+use super::definitions::DefinitionChecker;
 use super::state::State;
 use crate::error::{Result, SchemaConflict, SnapshotError};
 use crate::schema::{DatabaseSchema, Table};
 
 const VERSIONS_QUERY: &str = include_str!("table_versions.sql");
 /// Finds a relation that has the schema `$2` and the name `$3` of the followed table `$1`, and another OID, or that
-/// has children and is not among the parents `$4`. With false, it finds one that has had more than `$5` columns, or
+/// is unlogged, or has children and is not among the parents `$4`. With false, it finds one that has had more than `$5` columns, or
 /// that another transaction than `$6` has named.
 const REPLACEMENT_QUERY: &str = "SELECT format('%I.%I', nspname, relname), is_replaced \
     FROM unnest($1::oid[], $2::name[], $3::name[], $5::oid[], $6::oid[]) \
         AS followed (oid, nspname, relname, attribute_count, writer_id) \
     JOIN pg_namespace USING (nspname) JOIN pg_class USING (relname), \
-    LATERAL (SELECT pg_class.oid <> followed.oid OR relhassubclass AND followed.oid <> ALL ($4) AS is_replaced) it \
+    LATERAL (SELECT pg_class.oid <> followed.oid OR relpersistence = 'u' OR relhassubclass AND followed.oid <> ALL ($4) AS is_replaced) it \
     WHERE relnamespace = pg_namespace.oid AND (is_replaced OR relnatts > attribute_count::int \
         OR writer_id <> (SELECT xmin::text::oid FROM pg_type WHERE oid = reltype)) \
     ORDER BY is_replaced DESC LIMIT 1";
-/// The query costs production two index lookups for each table, so its interval grows with their number.
-const CHECK_INTERVAL_PER_TABLE: Duration = Duration::from_millis(1);
+/// The queries cost production index lookups for each table and definition, so their interval grows with those.
+const CHECK_INTERVAL_PER_OBJECT: Duration = Duration::from_millis(1);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A transaction is decoded before it is visible, while it waits for a synchronous standby.
 const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -105,6 +106,7 @@ pub(super) struct VersionChecker {
     /// By OID, as of the last schema check.
     file_nodes: BTreeMap<u32, u32>,
     parent_oids: BTreeSet<u32>,
+    definitions: DefinitionChecker,
     replacement_statement: Statement,
     /// These two are its parameters.
     table_names: (Vec<u32>, (Vec<String>, Vec<String>)),
@@ -134,6 +136,7 @@ impl VersionChecker {
         let parents = versions.iter().filter(|(_, version)| version.children.is_some());
         let parent_oids = parents.map(|(&oid, _)| oid).collect();
         Ok(Self {
+            definitions: DefinitionChecker::create(&client, objects.as_ref()).await?,
             client,
             statement,
             expected_versions: versions.clone(),
@@ -174,15 +177,19 @@ impl VersionChecker {
             [oids, schemas, names, &parent_oids, attribute_counts, writer_ids];
         let row = self.client.query_opt(&self.replacement_statement, &parameters).await;
         if let Some(row) = row.describe_sql("read production's tables")? {
-            let reason =
-                format!("production has replaced {}, or given it a child", row.get::<_, &str>(0));
+            let reason = format!(
+                "production has replaced {}, made it unlogged or given it a child",
+                row.get::<_, &str>(0)
+            );
             let conflict = match row.get("is_replaced") {
                 true => SchemaConflict::Mismatch(reason),
                 false => SchemaConflict::Catalog,
             };
             return Err(SnapshotError::SchemaChanged(conflict));
         }
-        let interval = (CHECK_INTERVAL_PER_TABLE * oids.len() as u32).min(MAX_CHECK_INTERVAL);
+        self.definitions.check_stamp(&self.client).await?;
+        let object_count = oids.len() + self.definitions.count_objects();
+        let interval = (CHECK_INTERVAL_PER_OBJECT * object_count as u32).min(MAX_CHECK_INTERVAL);
         *self.next_replacement_check.lock() = Instant::now() + interval;
         Ok(())
     }

@@ -2,6 +2,9 @@
 
 mod server;
 
+use std::time::Duration;
+
+use futures::FutureExt;
 use futures::future::join_all;
 use shadowtee_capture::{Fingerprint, Timestamp};
 use shadowtee_cluster::Generation;
@@ -14,6 +17,8 @@ use crate::build::UnfollowedStores;
 use crate::error::{Result, SnapshotError};
 use crate::follower::{self, ClusterCopy, Follower};
 use crate::{SnapshotBuilder, Standby};
+
+const PRECONDITION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Owns the follower of each server that is followed. Only one may use a store.
 pub struct Generator {
@@ -159,6 +164,25 @@ impl Generator {
             follower::follow_during(&mut list_followers(&mut self.servers), future).await;
         self.handle_divergences().await;
         output
+    }
+
+    /// Makes [`has_diverged`](Self::has_diverged) true if a server that is copied for a failed precondition can be
+    /// followed again. It asks production at most once in `min_interval`.
+    pub async fn check_preconditions(&mut self) {
+        let checks =
+            Vec::from_iter(self.servers.iter_mut().map(FollowedServer::check_preconditions));
+        let mut checks =
+            std::pin::pin!(tokio::time::timeout(PRECONDITION_TIMEOUT, join_all(checks)));
+        // Nearly every call has nothing to wait for.
+        let results = match checks.as_mut().now_or_never() {
+            Some(results) => results,
+            None => self.follow_during(checks).await,
+        };
+        for (server, is_met) in self.servers.iter_mut().zip(results.unwrap_or_default()) {
+            if is_met {
+                server.request_follower();
+            }
+        }
     }
 
     /// Discards the followers that have diverged, and returns whether there was one.

@@ -1,5 +1,7 @@
 //! Owns the follower of one of production's servers, and its replication slots.
 
+use std::time::Instant;
+
 use shadowtee_capture::Timestamp;
 use shadowtee_cluster::Generation;
 use shadowtee_config::SnapshotMethod;
@@ -10,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 use crate::error::{Result, SnapshotError};
 use crate::follower::{Follower, Replica, adopt_slots, slot, slot_records};
 use crate::standby::StandbyServer;
-use crate::{SnapshotBuilder, list_server_problems};
+use crate::{SnapshotBuilder, list_follow_problems, list_server_problems};
 
 /// After this many failed loads in a row, the next one waits for a generation that is due anyway.
 const MAX_FAILED_LOAD_COUNT: u32 = 3;
@@ -29,6 +31,8 @@ pub(super) struct FollowedServer {
     failed_load_count: u32,
     /// Whether the snapshot that is being created has tried to load the follower.
     pub(super) has_tried_load: bool,
+    /// When production last failed a precondition, unless it has met them since.
+    refused_at: Option<Instant>,
     /// Of the follower's last snapshot.
     pub(super) last_timestamp: Option<Timestamp>,
 }
@@ -43,6 +47,7 @@ impl FollowedServer {
             is_verified: false,
             failed_load_count: 0,
             has_tried_load: false,
+            refused_at: None,
             last_timestamp: None,
         }
     }
@@ -78,7 +83,28 @@ impl FollowedServer {
                 }
             }
         }
+        self.refused_at = selected.is_empty().then(Instant::now);
         Ok(selected)
+    }
+
+    /// Returns whether production has failed a precondition, was last asked `min_interval` ago, and now meets all.
+    pub(super) fn check_preconditions(&mut self) -> impl Future<Output = bool> + use<> {
+        let first = self.databases[0].clone();
+        let interval = first.config.snapshot.get_min_interval();
+        let refused_at = self.refused_at.as_mut().filter(|it| it.elapsed() >= interval);
+        let is_due = refused_at.map(|instant| *instant = Instant::now()).is_some();
+        async move {
+            is_due
+                && list_follow_problems(&first.config, &first.masker)
+                    .await
+                    .is_ok_and(|it| it.is_empty())
+        }
+    }
+
+    /// Makes a generation with a follower due, since production meets its preconditions again.
+    pub(super) fn request_follower(&mut self) {
+        (self.refused_at, self.has_diverged) = (None, true);
+        self.divergence_cause = Some("production did not meet the follower's preconditions".into());
     }
 
     /// Resumes the stopped follower of `databases`, or else continues the change log of `generation`.
@@ -172,7 +198,7 @@ impl FollowedServer {
         }
         if self.follower.as_ref().is_some_and(Follower::is_log_interrupted) {
             return Some(
-                "the follower cannot append to it, or production has removed a large partition",
+                "the follower cannot append to it, or production has removed a large partition or replaced a definition",
             );
         }
         self.divergence_cause.as_deref().filter(|_| self.has_diverged)

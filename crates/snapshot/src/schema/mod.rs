@@ -12,6 +12,7 @@ use tokio_postgres::{Client, Row};
 
 use self::types::TypeCatalog;
 pub use self::types::{NumberType, ValueType};
+pub(crate) use self::unenforced::list_placeholders;
 pub use self::unenforced::{UnenforcedConstraint, list_unenforced_constraints};
 use crate::Source;
 use crate::error::{Result, SnapshotError};

@@ -1,7 +1,7 @@
 //! The constraints that a snapshot does not enforce, because cleared booleans or tokenized intervals
 //! can violate them. The choice does not depend on the rows, since the follower adds rows later.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use shadowtee_database::{SqlContext, UNENFORCED_CONSTRAINT_COMMENT, quote_identifier};
 use shadowtee_masking::{ColumnType, Masker};
@@ -46,11 +46,33 @@ pub async fn list_unenforced_constraints(
     tables: &[&Table],
     masker: &Masker,
 ) -> Result<Vec<UnenforcedConstraint>> {
+    list_placeholders(client, tables, masker, &BTreeSet::new()).await
+}
+
+/// Like [`list_unenforced_constraints`], with each check or foreign key of `violated_names` that has a column
+/// without a rule.
+pub(crate) async fn list_placeholders(
+    client: &Client,
+    tables: &[&Table],
+    masker: &Masker,
+    violated_names: &BTreeSet<String>,
+) -> Result<Vec<UnenforcedConstraint>> {
+    let list_unclassified_columns = |table: &Table, name: &str| {
+        let constraints =
+            table.constraints.iter().filter(|it| it.name == name && violated_names.contains(name));
+        let is_unclassified = |column: &&String| {
+            let column_type = ColumnType::Text { max_length: None };
+            !table.create_column_masker(masker, column, column_type).is_classified()
+        };
+        Vec::from_iter(constraints.flat_map(|it| &it.columns).filter(is_unclassified).cloned())
+    };
     let mut masked_tables: HashMap<_, _> = tables
         .iter()
-        .map(|table| (table.oid, (&table.name, list_masked_columns(table, masker))))
+        .map(|table| (table.oid, (*table, list_masked_columns(table, masker))))
         .collect();
-    masked_tables.retain(|_, (_, columns)| !columns.is_empty());
+    masked_tables.retain(|_, (table, columns)| {
+        !columns.is_empty() || table.constraints.iter().any(|it| violated_names.contains(&it.name))
+    });
     if masked_tables.is_empty() {
         return Ok(Vec::new());
     }
@@ -58,13 +80,14 @@ pub async fn list_unenforced_constraints(
     let table_oids = Vec::from_iter(masked_tables.keys());
     let rows = client.query(include_str!("unenforced.sql"), &[&table_oids]).await;
     let convert_row = |row: &Row| {
-        let (table_name, masked_columns) = masked_tables.get(&row.get("table_oid"))?;
-        let columns = list_violating_columns(row, masked_columns);
+        let (table, masked_columns) = masked_tables.get(&row.get("table_oid"))?;
+        let mut columns = list_violating_columns(row, masked_columns);
+        columns.extend(list_unclassified_columns(table, row.get("name")));
         let get_statement = |name| Some(literal_masker.mask_sql(row.get::<_, Option<_>>(name)?));
         (!columns.is_empty()).then(|| UnenforcedConstraint {
             name: row.get("name"),
             columns,
-            table_name: (*table_name).clone(),
+            table_name: table.name.clone(),
             oid: row.get("oid"),
             constraint_statement: get_statement("constraint_statement"),
             index_statement: get_statement("index_statement"),

@@ -107,6 +107,7 @@ impl Scheduler<'_> {
         if !is_requested && (is_paused || is_resting) {
             return Ok(());
         }
+        Box::pin(self.generator.check_preconditions()).await;
         let workers = status.workers.iter().filter(|worker| worker.is_alive);
         let fingerprint = status.fingerprint.context("no policy is active")?;
         let newest = generations.iter().rfind(|generation| generation.fingerprint == fingerprint);

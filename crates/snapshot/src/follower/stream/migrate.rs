@@ -49,6 +49,18 @@ impl DatabaseStream {
     /// Gives the follower as much of production's current schema as the stream's position allows. `conflict` is
     /// what the stream could not get past.
     pub(super) async fn migrate_schema(&mut self, conflict: Option<SchemaConflict>) -> Result<()> {
+        if let Some(SchemaConflict::Mismatch(reason)) = &conflict {
+            self.builder.record_violation(reason);
+        }
+        loop {
+            match Box::pin(self.try_migration(conflict.clone())).await {
+                Err(SnapshotError::Diverged(reason)) if self.builder.record_violation(&reason) => {}
+                result => return result,
+            }
+        }
+    }
+
+    async fn try_migration(&mut self, conflict: Option<SchemaConflict>) -> Result<()> {
         // An error leaves it set, so that no session starts with a masker for another schema.
         (self.session, self.needs_migration) = (None, true);
         self.schema_check.take().inspect(JoinHandle::abort);
@@ -125,8 +137,11 @@ impl DatabaseStream {
             return Ok(BTreeSet::new());
         };
         let mut steps = self.abandoned_steps.clone();
-        let mut add_columns = |oid, names: &[String]| {
-            for oid in list_family(schema, oid) {
+        let mut add_columns = |oid: u32, names: &[String]| {
+            // Production can have dropped the table too.
+            let root_name = old.tables.get(&oid).map(|table| &table.root_name);
+            let partitions = old.tables.iter().filter(|it| Some(&it.1.root_name) == root_name);
+            for oid in list_family(schema, oid).into_iter().chain(partitions.map(|it| *it.0)) {
                 steps.extend(names.iter().map(|name| Step::DropColumn(oid, name.clone())));
             }
         };
@@ -161,7 +176,9 @@ impl DatabaseStream {
         history: &mut SchemaHistory,
     ) -> Result<()> {
         let reason = match conflict {
-            SchemaConflict::Catalog | SchemaConflict::DoubtfulValue(_) => return Ok(()),
+            SchemaConflict::Catalog
+            | SchemaConflict::Definition
+            | SchemaConflict::DoubtfulValue(_) => return Ok(()),
             SchemaConflict::Relation(name) => {
                 return history.ignore_relation(name).map_err(to_divergence);
             }
@@ -253,10 +270,6 @@ impl DatabaseStream {
             None if definition.digest == self.state.definition_digest => definition.objects.clone(),
             None => return Err(to_divergence("an earlier release has loaded the follower")),
         };
-        if old.role_hashes.is_none() {
-            let nullable_columns = std::mem::take(&mut history.required_columns);
-            definition.upgrade_objects(&mut old, &tables.schema, &nullable_columns);
-        }
         let roles = definition.format_added_roles(&old);
         let roles = roles.ok_or_else(|| to_divergence("its roles or parameters differ"))?;
         let mut objects = definition.objects.clone();
@@ -266,6 +279,8 @@ impl DatabaseStream {
         };
         history.detached_oids.extend(objects.tables.iter().filter(is_detached).map(|(oid, _)| oid));
         objects.remove_tables(&history.detached_oids);
+        // The stamp of a detached partition's views could not be compared.
+        objects.definition_stamp.take_if(|_| !history.detached_oids.is_empty());
         let mut file_nodes = list_file_nodes(&self.builder, &tables.schema);
         let facts = self.list_table_facts(&objects, &file_nodes);
         pair_empty_tables(&mut old, &objects, &facts.empty_names);
@@ -321,6 +336,12 @@ impl DatabaseStream {
         script: &str,
         history: &mut SchemaHistory,
     ) -> Result<()> {
+        if migration.has_new_definition {
+            tracing::warn!(
+                "the change log ends, because production has replaced a view, a function or a policy"
+            );
+            self.applier.end_log();
+        }
         self.remove_partition_rows(migration).await?;
         self.target.execute_migration(script).await.map_err(|error| match error {
             SnapshotError::Diverged(reason) => to_divergence(reason),

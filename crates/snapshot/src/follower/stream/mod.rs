@@ -28,7 +28,7 @@ use super::history::{SchemaHistory, Step};
 use super::overlap::{CommitId, Overlap, create_restore_error};
 use super::sampler::Sampler;
 use super::session::{Session, StopCondition};
-use super::state::{STATE_FORMAT_VERSION, State};
+use super::state::{MIN_OBJECTS_VERSION, STATE_FORMAT_VERSION, State};
 use super::table_versions::VersionChecker;
 use super::{slot, slot_records};
 use crate::build::{SourceView, Target, TargetDatabase, select_tables};
@@ -129,7 +129,8 @@ impl DatabaseStream {
         log: Option<ChangeLogWriter>,
     ) -> Result<Self> {
         let source = Source::new(&builder.config)?;
-        state.history.upgrade();
+        // Its digests are not comparable. Its release had another masking algorithm, so the first check reloads.
+        state.objects.take_if(|_| state.format_version < MIN_OBJECTS_VERSION);
         let has_changed = state.layout_digest != Some(tables.compute_layout_digest())
             || state.table_versions != tables.versions
             || !state.history.transition.is_empty();
@@ -177,6 +178,7 @@ impl DatabaseStream {
         target: &Target,
         log: Option<ChangeLogWriter>,
     ) -> Result<Self> {
+        builder.record_load();
         confirmation::record_position(&builder.store, state.applied.position);
         let mut stream = Self::new(builder, state, tables, target, log)?;
         stream.log_context();

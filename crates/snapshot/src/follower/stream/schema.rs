@@ -169,7 +169,6 @@ impl DatabaseStream {
         let is_copied = |oid: &&u32| !transition.deferred_steps.contains(&Step::DropTable(**oid));
         if digest != self.state.definition_digest
             || !file_nodes.keys().eq(self.state.file_nodes.keys().filter(is_copied))
-            || self.state.objects.as_ref().is_some_and(|objects| objects.role_hashes.is_none())
         {
             self.migrate_schema(None).await?;
             return Ok(false);

@@ -73,12 +73,12 @@ impl DatabaseStream {
         let tables = new.tables.schema.tables.iter().filter(|table| !table.is_partition());
         let mut parents_first = Vec::from_iter(tables);
         parents_first.sort_by_key(|table| table.ancestors.len());
-        for (oid, name) in &migration.dropped_columns {
+        let mut dropped_columns = Vec::from_iter(&migration.dropped_columns);
+        dropped_columns.sort_by_key(|(oid, _)| parents_first.iter().position(|it| it.oid == *oid));
+        for (oid, name) in dropped_columns {
             history.dropped_columns.entry(*oid).or_default().insert(name.clone());
-        }
-        for table in &parents_first {
-            for (_, name) in migration.dropped_columns.iter().filter(|it| it.0 == table.oid) {
-                let (table, name) = (table.name.quote(), quote_identifier(name));
+            if !objects.tables[oid].is_partition() {
+                let (table, name) = (objects.tables[oid].quote_name(), quote_identifier(name));
                 script += &format!("ALTER TABLE {table} DROP COLUMN IF EXISTS {name};\n");
             }
         }
@@ -107,7 +107,7 @@ impl DatabaseStream {
         for (description, statement) in &definition.own_statements {
             let owner = definition.part_owners.get(description);
             // `CREATE TABLE` has every part, also one that is deferred.
-            let statement = match owner.is_some_and(|it| migration.added_oids.contains(&it.0)) {
+            let statement = match owner.is_some_and(|it| migration.added_oids.contains(it)) {
                 true if objects.entries.contains_key(description) => None,
                 true => definition.objects.entries[description].drop_statement.as_ref(),
                 false => migration.added_entries.contains(description).then_some(statement),
