@@ -159,6 +159,24 @@ async fn a_label_ends_the_log_only_for_an_enum_that_is_masked() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_materialized_view_beside_a_new_table_and_partition_needs_no_reload() {
+    let script = "SET ROLE app; CREATE TABLE events (id int PRIMARY KEY) PARTITION BY RANGE (id)";
+    let mut followed = Followed::start(&find_system_programs(), script, KEEP_ALL_POLICY).await;
+    let query = "SELECT system_identifier FROM pg_control_system()";
+    let identifier = followed.fixture.start_shadow_on(&followed.snapshot).await.query(query).await;
+    let change = "SET ROLE app; CREATE TABLE early PARTITION OF events FOR VALUES FROM (0) TO (9);
+        CREATE TABLE fees (id int PRIMARY KEY); INSERT INTO fees VALUES (1);
+        CREATE MATERIALIZED VIEW totals AS SELECT sum(id) FROM fees";
+    assert_eq!(count_rows_until_end(&mut followed, change).await, None);
+    reload_follower(&mut followed).await;
+    let shadow = followed.fixture.start_shadow_on(&followed.snapshot).await;
+    assert_eq!(
+        (shadow.query(query).await, &*shadow.query("TABLE totals").await),
+        (identifier, "1")
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_replaced_definition_ends_the_log_at_once_and_needs_no_reload() {
     let function = "CREATE OR REPLACE FUNCTION get_fee() RETURNS int RETURN";
     let script = format!(

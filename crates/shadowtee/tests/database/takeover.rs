@@ -159,7 +159,7 @@ fn a_dead_nodes_late_uploads_give_no_reader_a_transaction_twice() {
 
 #[test]
 fn a_reader_that_is_ahead_of_the_durable_log_continues_after_a_table_is_dropped() {
-    check_reader_ahead_of_log("DROP TABLE obsolete", Some("second"));
+    check_reader_ahead_of_log("DROP TABLE obsolete", Some("second"), Signal::KILL);
 }
 
 #[test]

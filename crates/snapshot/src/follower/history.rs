@@ -83,13 +83,18 @@ pub(super) struct SchemaHistory {
 }
 
 impl SchemaHistory {
-    /// Skips the changes of `name`, which the stream has and production's tables do not include.
-    pub(super) fn ignore_relation(&mut self, name: TableName) -> Result<(), String> {
+    /// Skips the changes of `name`, which the stream has and production's tables do not include. If
+    /// `is_present`, another kind of relation has that name, as a materialized view or an extension's table.
+    pub(super) fn ignore_relation(
+        &mut self,
+        name: TableName,
+        is_present: bool,
+    ) -> Result<(), String> {
         // A generation has the table that those changes may belong to.
-        if self.transition.has_renamed_table || self.transition.has_new_partition {
+        if self.transition.has_renamed_table || self.transition.has_new_partition && !is_present {
             return Err(format!("a followed table may have had the name {}.{}", name.0, name.1));
         }
-        if !self.transition.creator_ids.is_empty() {
+        if !self.transition.creator_ids.is_empty() && !is_present {
             self.require_reload(format!("a new table may have had the name {}.{}", name.0, name.1));
         }
         self.ignored_names.insert(name);

@@ -15,6 +15,8 @@ use crate::follower::history::{CatalogPoint, SchemaHistory, Step, Transition};
 use crate::follower::migration::{Migration, TableFacts, pair_empty_tables};
 use crate::schema::{DatabaseSchema, Table, ValueType};
 
+const RELATION_QUERY: &str = "SELECT FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace \
+    WHERE nspname = $1 AND relname = $2";
 const POSITION_QUERY: &str = "SELECT (CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() \
     ELSE pg_current_wal_insert_lsn() END)::text";
 
@@ -72,6 +74,13 @@ impl DatabaseStream {
         let position =
             row.describe_sql("read production's WAL position")?.get::<_, &str>(0).parse()?;
         let point = CatalogPoint { position, timestamp: self.builder.read_clock().await? };
+        let is_present = match &conflict {
+            Some(SchemaConflict::Relation((schema, name))) => {
+                let row = view.client.query_opt(RELATION_QUERY, &[schema, name]).await;
+                row.describe_sql("read production's relations")?.is_some()
+            }
+            _ => false,
+        };
         let due_steps = match self.has_passed_catalog() {
             true => std::mem::take(&mut history.transition).deferred_steps,
             false => BTreeSet::new(),
@@ -88,7 +97,7 @@ impl DatabaseStream {
             && self.has_tables(&tables)
         {
             if let Some(SchemaConflict::Relation(name)) = conflict {
-                history.ignore_relation(name).map_err(to_divergence)?;
+                history.ignore_relation(name, is_present).map_err(to_divergence)?;
             }
             return self.finish_migration(tables, history).await;
         }
@@ -101,7 +110,7 @@ impl DatabaseStream {
         (self.schema_checked_at, self.is_unverified) = (Instant::now(), false);
         self.abandoned_steps.clear();
         if let Some(conflict) = conflict.filter(|_| !has_changed) {
-            self.resolve_conflict(conflict, &mut history)?;
+            self.resolve_conflict(conflict, is_present, &mut history)?;
         }
         self.finish_migration(new.tables, history).await
     }
@@ -169,10 +178,12 @@ impl DatabaseStream {
         Ok(steps)
     }
 
-    /// Makes the stream get past `conflict`, which no change of the follower's schema has resolved.
+    /// Makes the stream get past `conflict`, which no change of the follower's schema has resolved. `is_present`
+    /// says whether production has the relation that it names.
     fn resolve_conflict(
         &mut self,
         conflict: SchemaConflict,
+        is_present: bool,
         history: &mut SchemaHistory,
     ) -> Result<()> {
         let reason = match conflict {
@@ -180,7 +191,7 @@ impl DatabaseStream {
             | SchemaConflict::Definition
             | SchemaConflict::DoubtfulValue(_) => return Ok(()),
             SchemaConflict::Relation(name) => {
-                return history.ignore_relation(name).map_err(to_divergence);
+                return history.ignore_relation(name, is_present).map_err(to_divergence);
             }
             SchemaConflict::Columns { oid, unknown_names, missing_names } => {
                 let table = self.state.objects.as_ref().and_then(|it| it.tables.get(&oid));
