@@ -78,8 +78,9 @@ pub fn qualify_schema(name: &str, schema: &str) -> String {
 impl Policy {
     /// Returns the rules of every table, and those of `table`.
     pub(crate) fn get_table_automata(&self, table: &str) -> [&Arc<Automaton>; 2] {
-        [ANY_TABLE, table]
-            .map(|name| self.0.tables.get(name).map_or(&self.0.empty, |rules| &rules.automaton))
+        [ANY_TABLE, table].map(|name| {
+            self.0.tables.get(name).map_or(&self.0.undeclared, |rules| &rules.automaton)
+        })
     }
 }
 
@@ -222,7 +223,8 @@ impl<'a> Column<'a> {
             (Other(name), action)
                 if name == "hstore"
                     && walker.tokenizer.version >= Version::V7
-                    && (action != Action::Keep || has_field_rule(cursor, value)) =>
+                    && (action != Action::Keep
+                        || has_field_rule(cursor, value, walker.tokenizer.version)) =>
             {
                 walker.write_hstore(self.cursor, value, output)?
             }

@@ -51,7 +51,7 @@ pub use key::{Key, KeyError};
 pub use masker::{MaskedCapture, Masker};
 pub use names::{
     has_only_state_words, is_common_name, is_dictionary_label, is_dictionary_name, is_plain_name,
-    is_secret_name, names_people,
+    is_secret_name, may_be_proper_name, names_people,
 };
 pub use owners::{classify_route, classify_section, classify_table};
 pub use passwords::{hash_redacted_password, is_redacted_password_hash};

@@ -72,6 +72,8 @@ pub const BOOLEAN: Suggestion = Suggestion(Action::Keep, "boolean");
 pub const CATALOG_BOOLEAN: Suggestion = Suggestion(Action::Keep, "a boolean of a catalog's row");
 pub const CLEARED_BOOLEAN: Suggestion =
     Suggestion(Action::Tokenize, "a boolean, which becomes false");
+/// Such a column has no entry in `Draft::summaries`.
+pub const MIGRATION_HISTORY: Suggestion = Suggestion(Action::Keep, "migration history");
 pub const FOREIGN_KEY: Suggestion = Suggestion(Action::Keep, "foreign key");
 pub const CONSTRAINED: Suggestion = Suggestion(Action::Keep, "tokens violate its constraint");
 pub const GRAPHQL_DOCUMENT: Suggestion =

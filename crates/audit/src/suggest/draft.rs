@@ -102,10 +102,12 @@ pub struct Draft {
     pub constants: BTreeMap<Field, String>,
     /// The key in `types` of each field that has one if it is kept. `phone` is for a tokenized one.
     pub value_types: BTreeMap<Field, &'static str>,
+    /// The type of each column that is not text, in case a migration changes that.
+    pub fallback_types: BTreeMap<Field, &'static str>,
+    /// The sampled keys that are data, by their object.
+    pub data_keys: BTreeMap<Field, BTreeSet<String>>,
     /// The objects that have a generated integer as a key.
     pub id_maps: BTreeSet<Field>,
-    /// The objects that have a key which is other data.
-    pub data_maps: BTreeSet<Field>,
     /// The fields of messages that were only ever `true` or `on`.
     pub flags: BTreeSet<Field>,
     pub maps: BTreeMap<Field, MapKind>,
@@ -158,7 +160,7 @@ impl Draft {
             self.id_maps.insert(object.clone());
         }
         if kind == MapKind::DataKeys {
-            self.data_maps.insert(object.clone());
+            self.data_keys.entry(object.clone()).or_default().insert(raw_key.into());
         }
         let known_kind = self.maps.entry(object).or_insert(kind);
         *known_kind = kind.max(*known_kind);

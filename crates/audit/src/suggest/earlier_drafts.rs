@@ -27,7 +27,7 @@ fn list_types(policy: &Policy) -> BTreeMap<Field, &'static str> {
 }
 
 /// Describes each field that `policy`, if an earlier release drafted it, keeps without a present reason or
-/// without its type. A field under `keep_sensitive` has been reviewed.
+/// without its type, and each object whose keys it names although they are data. A field under `keep_sensitive` has been reviewed.
 pub async fn list_outdated_rules(
     policy: &Policy,
     samples: &[Sample],
@@ -48,19 +48,29 @@ pub async fn list_outdated_rules(
     let mut messages = Vec::new();
     for field in policy.list_kept_fields().map(build_field) {
         let Some(suggestion) = draft.suggestions.get(&field) else { continue };
-        let problem = match draft.value_types.get(&field) {
+        let problem = match draft.get_declared_type(&field) {
             _ if suggestion.0 > Action::MaskAsUrl => {
                 "nothing shows that it is harmless. Remove it from `keep`, or move it to `keep_sensitive` if it is not personal".into()
             }
-            Some(name) if types.get(&field).is_none_or(|own| *own == "id" && own != name) => {
+            Some(name) if types.get(&field).is_none_or(|own| *own == "id" && *own != name) => {
                 format!("keeps other values than the sampled kind. List it under `types.{name}`")
             }
             _ => continue,
         };
         messages.push(describe(&field, &problem));
     }
-    let data_maps = draft.data_maps.iter().filter(|field| types.get(field) == Some(&"id_map"));
+    let data_maps = draft.data_keys.keys().filter(|field| types.get(field) == Some(&"id_map"));
     let problem = "has keys that are no IDs. Remove it from `types.id_map`";
     messages.extend(data_maps.map(|field| describe(field, problem)));
+    let is_field_name = |key: &String| draft.sections.values().any(|it| it.keys.contains(key));
+    for (object, keys) in &draft.data_keys {
+        let named_keys = keys.iter().filter(|key| policy.has_named_key(key) && !is_field_name(key));
+        if let count @ 1.. = named_keys.count() {
+            let problem = format!(
+                "the policy names {count} of its keys, which look like data and are stored. Remove the selectors and `known_keys` that name them"
+            );
+            messages.push(describe(object, &problem));
+        }
+    }
     Ok(messages)
 }

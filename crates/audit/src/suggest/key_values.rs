@@ -32,7 +32,7 @@ impl KeyValues {
 }
 
 /// Iterates over the columns of each primary key and unique index of `table`.
-fn list_unique_keys(table: &Table) -> impl Iterator<Item = &Vec<String>> {
+pub fn list_unique_keys(table: &Table) -> impl Iterator<Item = &Vec<String>> {
     let is_unique =
         |kind: &ConstraintKind| matches!(kind, ConstraintKind::PrimaryKey | ConstraintKind::Unique);
     table.constraints.iter().filter(move |it| is_unique(&it.kind)).map(|it| &it.columns)
@@ -124,7 +124,10 @@ pub async fn add_key_values(
                     select_stored_values(&mut client, sample, (column, parameter_type), &values)
                         .await;
                 for value in result.unwrap_or_default() {
-                    draft.joins.add_value(&field, &value);
+                    // A generated column has no action.
+                    if !column.is_generated {
+                        draft.joins.add_value(&field, &value);
+                    }
                     draft.key_values.add_value(&field, &value);
                     if is_uuid(&value) && find_identifier_name(&keys).is_some() {
                         draft.identifiers.stored_keys.insert(value);

@@ -5,12 +5,17 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use shadowtee_capture::Exchange;
 use shadowtee_masking::{
     SampledFields, Sensitivity, classify_path, has_sensitive_value, is_common_name,
-    is_keyed_by_postcodes, is_plain_name, is_postcode_key, is_uuid,
+    is_keyed_by_postcodes, is_plain_name, is_postcode_key, is_uuid, may_be_proper_name,
+    names_people,
 };
+
+use super::key_values::list_unique_keys;
+use crate::DatabaseSample;
+use crate::reference_tables::list_reference_tables;
 
 /// A longer value is a sentence, whose words are not names.
 const MAX_NAME_WORD_COUNT: usize = 3;
-/// An object with this many unknown keys that each occur once is a map.
+/// An object with this many unknown keys that are each rare is a map.
 const MIN_MAP_KEY_COUNT: usize = 6;
 /// This many exchanges show that a word does not depend on their personal values.
 const MIN_INDEPENDENT_USE_COUNT: usize = 3;
@@ -23,7 +28,13 @@ pub fn split_words(text: &str) -> impl Iterator<Item = String> {
 /// The words of people's names and the like, so that a key, a path segment or a host that repeats
 /// one is not printed.
 #[derive(Default)]
-pub struct PersonalWords(HashSet<String>);
+pub struct PersonalWords {
+    /// From the sampled exchanges.
+    words: HashSet<String>,
+    /// The whole values of personal columns, in lower case. Their single words would include most nouns.
+    stored_values: HashSet<String>,
+    column_names: HashSet<String>,
+}
 
 impl PersonalWords {
     pub fn collect<'a>(samples: impl Iterator<Item = (&'a Exchange, SampledFields)>) -> Self {
@@ -65,20 +76,71 @@ impl PersonalWords {
             })
         };
         let words = owners.keys().filter(|word| !is_common_name(word) && !is_independent(word));
-        Self(words.cloned().collect())
+        Self { words: words.cloned().collect(), ..Self::default() }
+    }
+
+    /// Adds the values of the columns that are named like personal data, or that identify people's rows.
+    pub fn add_database(&mut self, database: &DatabaseSample) {
+        let reference_tables = list_reference_tables(database);
+        for sample in &database.tables {
+            let table = &sample.table;
+            for (column, values) in sample.list_columns() {
+                self.column_names.insert(column.name.clone());
+                let is_personal = classify_path(&[&column.name]) > Sensitivity::Unknown
+                    || (names_people(&table.name.name)
+                        && list_unique_keys(table).any(|names| names.contains(&column.name)));
+                if is_personal && !reference_tables.contains(&table.name) {
+                    let names = values.iter().flatten().filter_map(|it| it.split('@').next());
+                    let names = names.filter(|name| is_plain_name(name));
+                    self.stored_values.extend(names.map(str::to_lowercase));
+                }
+            }
+        }
+    }
+
+    /// Lists those of the keys of `object` that are data.
+    fn list_data_keys<'a>(&self, object: &'a ObjectKeys, may_be_map: bool) -> Vec<&'a String> {
+        let is_optional = |count: usize| count == 1 || count * 2 <= object.sample_count;
+        let unknown_keys = Vec::from_iter(
+            (object.counts.iter().map(|(key, &count)| (key, count)))
+                .filter(|(key, _)| !is_common_name(key) && !self.column_names.contains(*key)),
+        );
+        let is_rare = |&&(key, count): &&(&String, usize)| {
+            count == 1 || (is_optional(count) && may_be_proper_name(key))
+        };
+        let rare_count = unknown_keys.iter().filter(is_rare).count();
+        let is_map =
+            may_be_map && rare_count >= MIN_MAP_KEY_COUNT && rare_count * 2 > object.counts.len();
+        let is_data = |&(key, count): &(&String, usize)| {
+            let is_stored = self.stored_values.contains(&key.to_lowercase());
+            match is_optional(count) {
+                true => is_map || is_stored,
+                false => is_stored && may_be_proper_name(key),
+            }
+        };
+        unknown_keys.into_iter().filter(is_data).map(|(key, _)| key).collect()
     }
 
     /// Whether `text` has one of the words.
     pub fn occur_in(&self, text: &str) -> bool {
-        split_words(text).any(|word| self.0.contains(&word))
+        split_words(text).any(|word| self.words.contains(&word))
     }
+}
+
+/// The keys of the objects at one path.
+#[derive(Default)]
+struct ObjectKeys {
+    /// How many samples have each key.
+    counts: BTreeMap<String, usize>,
+    /// How many samples have any key.
+    sample_count: usize,
 }
 
 /// Counts the keys of each object of each section.
 #[derive(Default)]
 pub struct KeyCounts {
-    /// By section and the object's keys: how many samples have each key.
-    objects: BTreeMap<(String, Vec<String>), BTreeMap<String, usize>>,
+    /// By section and the object's path.
+    objects: BTreeMap<(String, Vec<String>), ObjectKeys>,
     /// How many samples each section has.
     sample_counts: BTreeMap<String, usize>,
     /// The keys that a description declares.
@@ -88,12 +150,14 @@ pub struct KeyCounts {
 impl KeyCounts {
     pub fn add_sample(&mut self, section: &str, fields: &SampledFields, is_declared: bool) {
         *self.sample_counts.entry(section.into()).or_default() += 1;
+        let mut visited_paths = BTreeSet::new();
         for (key, parents) in fields.key_paths.iter().filter_map(|keys| keys.split_last()) {
             if is_declared {
                 self.declare_key(key);
             } else {
-                let counts = self.objects.entry((section.into(), parents.into())).or_default();
-                *counts.entry(key.clone()).or_default() += 1;
+                let object = self.objects.entry((section.into(), parents.into())).or_default();
+                *object.counts.entry(key.clone()).or_default() += 1;
+                object.sample_count += usize::from(visited_paths.insert(parents));
             }
         }
     }
@@ -109,15 +173,9 @@ impl KeyCounts {
     /// Returns the judge of the counted keys.
     pub fn into_judge(self, personal_words: &PersonalWords) -> KeyJudge<'_> {
         let mut map_keys = BTreeSet::new();
-        for ((section, parents), counts) in self.objects {
-            let is_rare = |(key, count): &(&String, &usize)| **count == 1 && !is_common_name(key);
-            let rare_keys =
-                Vec::from_iter(counts.iter().filter(is_rare).map(|(key, _)| key.clone()));
-            let is_map = rare_keys.len() >= MIN_MAP_KEY_COUNT
-                && rare_keys.len() * 2 > counts.len()
-                && self.sample_counts[&section] > 1
-                && parents != ["header"];
-            map_keys.extend(rare_keys.into_iter().filter(|_| is_map));
+        for ((section, parents), object) in &self.objects {
+            let may_be_map = self.sample_counts[section] > 1 && *parents != ["header"];
+            map_keys.extend(personal_words.list_data_keys(object, may_be_map).into_iter().cloned());
         }
         KeyJudge { personal_words, declared_keys: self.declared_keys, map_keys }
     }

@@ -101,9 +101,10 @@ pub async fn draft_policy(
     draft.identifiers = identifiers::NamedIdentifiers::collect(samples, database);
     let tables = database.iter().flat_map(|database| &database.tables);
     draft.add_nouns(tables.map(|sample| sample.table.name.name.as_str()));
-    let personal_words = routes::collect_personal_words(samples);
+    let mut personal_words = routes::collect_personal_words(samples);
     let samples = &[samples, &links::list_linked_requests(samples)].concat();
     if let Some(database) = database {
+        personal_words.add_database(database);
         key_values::add_key_values(samples, database, &mut draft).await?;
     }
     draft.tenant_hosts = TenantHosts::collect(samples, database);

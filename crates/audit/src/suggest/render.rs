@@ -11,7 +11,7 @@ use super::draft::{Draft, Field, MapKind, PRESET_REASON, Section};
 pub const INTRODUCTION: &str = "\
 # A draft by shadowtee, from names, types and sampled values. Review each [decision.NAME], change its
 # `action` where it is wrong, and run `shadowtee policy check`. Outside the decisions, only keys, amounts,
-# times and booleans with known names are kept, and a schema's labels. Anything else is tokenized.
+# times and booleans with known names are kept, each under a type, and a schema's labels. Anything else is tokenized.
 ";
 const MAX_LINE_LENGTH: usize = 120;
 /// In degrees.
@@ -97,7 +97,7 @@ fn choose_type(
         _ if action == Action::Redact => draft.flags.contains(field).then_some("flag"),
         Some("phone") => Some("phone"),
         Some("label") if is_limited_to_words => Some("word"),
-        name => name.filter(|_| action == Action::Keep || is_decided),
+        _ => draft.get_declared_type(field).filter(|_| action == Action::Keep || is_decided),
     }
 }
 
@@ -144,7 +144,7 @@ pub fn render_policy(draft: &Draft, decisions: &[Decision]) -> String {
                 .insert(selector, "its keys look like data");
         }
     }
-    for object in draft.id_maps.difference(&draft.data_maps) {
+    for object in draft.id_maps.iter().filter(|object| !draft.data_keys.contains_key(object)) {
         if draft.is_selectable(object) {
             let selector = get_selector(object);
             let types = &mut rules.entry(&object.section).or_default().types;

@@ -11,15 +11,16 @@ use shadowtee_masking::{
 use shadowtee_snapshot::{Column, ConstraintKind, QualifiedName, Table};
 
 use super::classify::{
-    AMOUNT, API_KEY, CONSTRAINED, COORDINATE, FOREIGN_KEY, IDENTIFIER, MISFIT, NEUTRAL, PERSONAL,
-    SENSITIVE, Suggestion, TIMESTAMP, UNKNOWN, USER_NAME, classify_boolean, classify_field,
-    restrict_by_owner, restrict_by_subject,
+    AMOUNT, API_KEY, CONSTRAINED, COORDINATE, FOREIGN_KEY, IDENTIFIER, MIGRATION_HISTORY, MISFIT,
+    NEUTRAL, PERSONAL, SENSITIVE, Suggestion, TIMESTAMP, UNKNOWN, USER_NAME, classify_boolean,
+    classify_field, restrict_by_owner, restrict_by_subject,
 };
 use super::draft::{Draft, Field};
 use super::keys::{KeyCounts, PersonalWords};
 use super::reference_data::classify_reference_data;
 use super::render::quote_string;
 use super::value_summary::ValueSummary;
+use super::value_types::find_fallback_type;
 use crate::DatabaseSample;
 use crate::check::{is_credential_reference, is_enum_check};
 use crate::database::{TableSample, get_policy_name, get_scalar_type, list_fields};
@@ -45,7 +46,7 @@ pub fn draft_tables(database: &DatabaseSample, personal_words: &PersonalWords, d
         for (column, values) in sample.list_columns().filter(|(column, _)| !column.is_generated) {
             if is_migration_history(table, column) {
                 let field = build_field(&table.name, &column.name);
-                draft.suggestions.insert(field, Suggestion(Action::Keep, "migration history"));
+                draft.suggestions.insert(field, MIGRATION_HISTORY);
             } else {
                 let rows = list_fields(&mut sample.create_masker(&masker, column), column, values);
                 draft_column(sample, column, &rows, is_reference, personal_words, draft);
@@ -124,6 +125,9 @@ fn draft_column(
             _ => {}
         }
         values.exceeds_degrees |= texts.any(|text| exceeds_degrees(text.trim_matches(['{', '}'])));
+    }
+    if let Some(name) = find_fallback_type(&get_scalar_type(&column.value_type)) {
+        draft.fallback_types.insert(whole_column.clone(), name);
     }
     let owner = classify_table(&get_policy_name(&table.name));
     draft.joins.add_field(&whole_column, &[table.name.name.clone(), column.name.clone()]);

@@ -9,8 +9,8 @@ use heck::ToSnakeCase;
 use shadowtee_masking::{Action, has_only_state_words, split_name_words};
 
 use super::classify::{
-    BOOLEAN, CATALOG_BOOLEAN, CATALOG_NAME, CLEARED_BOOLEAN, NEUTRAL, PERSONAL, REFERENCE,
-    Suggestion, UNKNOWN,
+    BOOLEAN, CATALOG_BOOLEAN, CATALOG_NAME, CLEARED_BOOLEAN, MIGRATION_HISTORY, NEUTRAL, PERSONAL,
+    REFERENCE, Suggestion, UNKNOWN,
 };
 use super::draft::{Draft, Field, JOINED, PRESET_REASON};
 use super::identifiers::has_noun;
@@ -115,8 +115,9 @@ impl Draft {
                     _ => false,
                 };
                 // One kept value says nothing about the other values of a column.
-                let is_covered = undecided == field || self.summaries[undecided].has_only_words();
-                if is_evidence && is_covered && is_kept(kept) && undecided.keys[0] != "cookie" {
+                let is_covered =
+                    || undecided == field || self.summaries[undecided].has_only_words();
+                if is_evidence && is_covered() && is_kept(kept) && undecided.keys[0] != "cookie" {
                     fields.push(undecided.clone());
                 }
             }
@@ -167,7 +168,8 @@ impl Draft {
                     // A tokenized input must find its row.
                     [Action::Tokenize, Action::Keep] if field.is_received() && is_column => {
                         let is_joined = join.is_lookup || self.suggestions[source] == REFERENCE;
-                        is_joined.then(|| source.clone())
+                        (is_joined && self.suggestions[source] != MIGRATION_HISTORY)
+                            .then(|| source.clone())
                     }
                     [Action::Keep, Action::Tokenize] if !has_kept_column.contains(field) => {
                         let is_preset = self.suggestions[field].1 == PRESET_REASON;

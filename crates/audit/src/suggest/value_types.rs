@@ -4,7 +4,7 @@
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
 
-use shadowtee_masking::{Action, Sensitivity, classify_path};
+use shadowtee_masking::{Action, ColumnType, Sensitivity, classify_path, is_dictionary_label};
 
 use super::classify::{
     AMOUNT, CONSTRAINED, COUNTRY, FOREIGN_KEY, GRAPHQL_DOCUMENT, IDENTIFIER, SETTING,
@@ -31,7 +31,26 @@ fn get_number_format(digits: &str) -> (usize, Option<&str>) {
     (digits.len(), digits.get(..CALLING_CODE_LENGTH))
 }
 
+/// Returns the key in `types` that admits the values of `column_type` once a migration has converted them to
+/// text. It has no effect before that.
+pub fn find_fallback_type(column_type: &ColumnType) -> Option<&'static str> {
+    Some(match column_type {
+        ColumnType::Integer | ColumnType::Numeric | ColumnType::Boolean => "number",
+        ColumnType::Uuid => "uuid",
+        ColumnType::DateTime => "time",
+        ColumnType::Enum(labels) if labels.iter().all(|label| is_dictionary_label(label)) => "word",
+        ColumnType::Enum(_) | ColumnType::Inet => "label",
+        ColumnType::Other(name) if name == "interval" => "time",
+        _ => return None,
+    })
+}
+
 impl Draft {
+    /// Returns the key in `types` that the policy has for `field`, if it is or can be kept.
+    pub fn get_declared_type(&self, field: &Field) -> Option<&'static str> {
+        self.value_types.get(field).or(self.fallback_types.get(field)).copied()
+    }
+
     /// Returns the type that `field` needs if it is kept, judged by its own values.
     fn find_value_type(&self, field: &Field, values: &ValueSummary) -> Option<&'static str> {
         let suggestion = self.suggestions[field];

@@ -2,7 +2,7 @@
 
 use crate::MaskError;
 use crate::error::Result;
-use crate::policy::Cursor;
+use crate::policy::{Cursor, Version};
 use crate::walker::Walker;
 
 /// Returns the quoted string that starts `text`, without its escapes, and the rest of `text`.
@@ -27,10 +27,11 @@ fn split_pair(text: &str) -> Option<(String, Option<String>, &str)> {
     }
 }
 
-/// Whether a rule names one of the keys of the `hstore` value `text` at `cursor`.
-pub(crate) fn has_field_rule(cursor: Cursor<'_>, mut text: &str) -> bool {
+/// Whether a rule selects one of the keys or fields of the `hstore` value `text` at `cursor`.
+pub(crate) fn has_field_rule(cursor: Cursor<'_>, mut text: &str, version: Version) -> bool {
     while let Some((key, _, rest)) = split_pair(text) {
-        if cursor.has_rule_for(&key) {
+        let is_selected = || cursor.tokenizes_keys() || cursor.step(&key).is_classified();
+        if cursor.has_rule_for(&key) || (version >= Version::V8 && is_selected()) {
             return true;
         }
         text = rest.trim_start_matches(", ");

@@ -11,7 +11,7 @@ use super::preset::PresetVersion;
 use super::version::read_version;
 use super::{
     ANY_TABLE, Automaton, Compiled, Direction, KeyTemplate, KnownNames, Level, Route, RoutePattern,
-    Rule, RuleSet,
+    Rule, RuleSet, Version,
 };
 use crate::signature::{DJANGO_AUTH_HASH_KEY, Scheme, compile_schemes};
 
@@ -57,6 +57,7 @@ pub fn compile_file(file: &PolicyFile, text: &str) -> Result<Compiled> {
     }
     compiler.preset_routes.sort_by_cached_key(|(_, route)| route.pattern.get_precedence());
     let routes = compiler.compile_routes()?;
+    let empty = compiler.compile_rules(String::new(), Vec::new(), &Section::default())?;
     Ok(Compiled {
         text: String::new(),
         signature_schemes,
@@ -66,7 +67,8 @@ pub fn compile_file(file: &PolicyFile, text: &str) -> Result<Compiled> {
         shared: compiler.compile_rules(SHARED_SECTION.into(), shared_rules, &file.shared)?,
         tables: compiler.compile_tables()?,
         redis_keys: compiler.compile_redis_keys()?,
-        empty: compiler.compile_rules(String::new(), Vec::new(), &Section::default())?.automaton,
+        empty: empty.automaton.clone(),
+        undeclared: compiler.apply_strict_keys(empty).automaton,
         names: compiler.names,
         routes: routes
             .into_iter()
@@ -124,6 +126,7 @@ impl<'a> Compiler<'a> {
                     let inherited = preset.iter().flat_map(|route| &route.rules.rules);
                     let rules = rules.iter().chain(inherited).cloned().collect();
                     let rules = self.compile_rules(name.clone(), rules, section)?;
+                    let rules = self.apply_strict_keys(rules);
                     Ok(Route { direction, pattern, rules, is_derived })
                 };
                 let mut presets = self.preset_routes.iter().filter(|(_, route)| {
@@ -166,7 +169,7 @@ impl<'a> Compiler<'a> {
             let is_unambiguous = !self.file.table.contains_key(&format!("public.{table}"));
             let requirement = format!("`public.{table}` is the same table");
             InvalidValue::check(is_unambiguous, "table", table, requirement)?;
-            let rules = self.compile_rules(name, rules, section)?;
+            let rules = self.apply_strict_keys(self.compile_rules(name, rules, section)?);
             tables.insert(table.trim_start_matches("public.").to_owned(), rules);
         }
         Ok(tables)
@@ -186,6 +189,18 @@ impl<'a> Compiler<'a> {
         }
         sections.sort_by_key(|(template, _)| std::cmp::Reverse(template.literal_text.len()));
         Ok(sections)
+    }
+
+    /// Under `strict_keys`, treats the route or table of `rules` as if it had `known_keys`. A provider's
+    /// route is exempt, because its SDK needs more keys than a sample shows.
+    fn apply_strict_keys(&self, mut rules: RuleSet) -> RuleSet {
+        if self.names.has_strict_keys
+            && self.names.version >= Version::V8
+            && !rules.automaton.is_provider_route
+        {
+            Arc::make_mut(&mut rules.automaton).has_key_list = true;
+        }
+        rules
     }
 
     fn compile_rules(&self, name: String, rules: Vec<Rule>, section: &Section) -> Result<RuleSet> {

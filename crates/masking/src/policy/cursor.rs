@@ -223,7 +223,7 @@ impl<'a> Cursor<'a> {
         let is_postcode = || {
             self.get_version() >= Version::V6 && is_postcode_key(key, scope.has_postcode_map_name)
         };
-        if parents.iter().any(|state| state.tokenizes_keys)
+        if self.tokenizes_keys()
             || !(parents.iter().any(is_selected)
                 || is_named(key)
                 || is_id()
@@ -241,6 +241,11 @@ impl<'a> Cursor<'a> {
     pub fn has_rule_for(self, key: &str) -> bool {
         let parents = self.get_states(self.last_step.state_indexes);
         parents.iter().any(|state| state.successors.contains_key(key))
+    }
+
+    /// Whether `tokenize_keys` selects the object at this position.
+    pub fn tokenizes_keys(self) -> bool {
+        self.get_states(self.last_step.state_indexes).iter().any(|state| state.tokenizes_keys)
     }
 
     /// Returns `step`, which `key` leads to, as if no wildcard kept it. A field without a name of

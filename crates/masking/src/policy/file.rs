@@ -19,8 +19,8 @@ pub struct PolicyFile {
     /// The hosts of each provider preset, in place of the provider's own.
     pub preset_hosts: BTreeMap<String, Vec<String>>,
     pub known_hosts: Option<Vec<String>>,
-    /// Makes `known_keys` apply to common words and numbers too. It is off because an existing list need
-    /// not have those; drafts turn it on. See `journal/declared-types.md`.
+    /// Makes `known_keys` apply to every route and table, and to common words and numbers. It is off because an
+    /// existing list need not have those; drafts turn it on. See `journal/declared-types.md`.
     pub strict_keys: bool,
     /// Off because it renames the routes that rules and the gate select. See `journal/codecs.md`.
     pub graphql_operation_routes: bool,

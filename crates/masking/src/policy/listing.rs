@@ -64,6 +64,11 @@ impl Policy {
         })
     }
 
+    /// Whether a selector or `known_keys` names `key`, which is therefore stored.
+    pub fn has_named_key(&self, key: &str) -> bool {
+        self.0.names.keys.contains(key)
+    }
+
     /// Lists the entries of the file's `types`, as [`Self::list_kept_fields`] does, each with its type's name.
     pub fn list_typed_fields(&self) -> impl Iterator<Item = ((&str, Vec<&str>), &'static str)> {
         self.list_sections().flat_map(|section| {

@@ -161,8 +161,10 @@ pub(crate) struct Compiled {
     pub has_operation_routes: bool,
     pub signature_schemes: Vec<Scheme>,
     pub descriptors: Descriptors,
-    /// Stands in for the rules of an undeclared route or table.
+    /// Has no rules.
     pub empty: Arc<Automaton>,
+    /// Stands in for the rules of an undeclared route or table.
+    pub undeclared: Arc<Automaton>,
 }
 
 /// A compiled policy. Cloning is cheap. The default has the `http` preset and no route.
@@ -243,7 +245,7 @@ impl Policy {
     pub(crate) fn create_cursor<'a>(&'a self, route: Option<&'a Route>) -> Cursor<'a> {
         Cursor::new(
             &self.0.shared.automaton,
-            route.map_or(&self.0.empty, |route| &route.rules.automaton),
+            route.map_or(&self.0.undeclared, |route| &route.rules.automaton),
         )
     }
 

@@ -175,3 +175,35 @@ fn a_short_value_of_the_type_phone_has_the_token_of_an_integer() {
         r#"{"to":["«5»",«25»,"«555»","«4412»"]}"#,
     );
 }
+
+#[test]
+fn strict_keys_applies_to_a_route_or_table_without_known_keys() {
+    let template = r#"{"«shoemaker»":null,"«560034»":null,"size":null}"#;
+    let policy = "strict_keys = true\ntable.posts.keep = ['id', 'options.size']";
+    assert_body(policy, JSON, template);
+    let (value, expected) = crate::expand_template(template);
+    for table in ["posts", "polls"] {
+        let column_type = shadowtee_masking::ColumnType::Json;
+        let mut masker =
+            create_masker(policy).create_column_masker("public", table, "a", column_type);
+        let mut masked = String::new();
+        masker.mask_value(&value, &mut masked).unwrap();
+        assert_eq!(masked, expected, "{table}");
+    }
+}
+
+#[test]
+fn a_kept_hstore_obeys_a_wildcard_rule_for_its_fields() {
+    for (rule, template) in [
+        ("", r#""color"=>"Fairweather""#),
+        ("tokenize = ['tags.*']", r#""color"=>"«Fairweather»""#),
+        ("tokenize_keys = ['tags']", r#""«color»"=>"«Fairweather»""#),
+    ] {
+        let masker = create_masker(&format!("[table.posts]\nkeep = ['tags']\n{rule}"));
+        let column_type = shadowtee_masking::ColumnType::Other("hstore".into());
+        let mut masker = masker.create_column_masker("public", "posts", "tags", column_type);
+        let ((value, expected), mut masked) = (crate::expand_template(template), String::new());
+        masker.mask_value(&value, &mut masked).unwrap();
+        assert_eq!(masked, expected, "{rule}");
+    }
+}

@@ -286,3 +286,45 @@ async fn a_draft_gives_no_type_that_refuses_a_sampled_value() {
     masker.mask_value(&permissions, &mut output).unwrap();
     assert_eq!(output, permissions, "{policy}");
 }
+
+#[tokio::test]
+async fn a_draft_names_no_key_that_a_personal_column_has_as_a_value() {
+    let schema = r#"CREATE TABLE users (handle text UNIQUE, last_name text);
+        INSERT INTO users VALUES ('jkowalski', 'Fabric');
+        CREATE TABLE posts (reactions jsonb);
+        INSERT INTO posts SELECT '{"jkowalski": 1, "fabric": 2}' FROM generate_series(1, 9);"#;
+    let policy = draft_for_request(schema, "health").await;
+    assert!(!policy.contains("jkowalski") && policy.contains("reactions.fabric"), "{policy}");
+}
+
+#[tokio::test]
+async fn a_draft_has_no_rule_for_a_generated_column_with_a_value_of_a_path() {
+    let schema = "CREATE TABLE pages (title text, slug text GENERATED ALWAYS AS (lower(title)) STORED UNIQUE);
+        INSERT INTO pages VALUES ('Margaret-Lee');";
+    let policy = draft_for_request(schema, "pages/margaret-lee").await;
+    assert!(!policy.contains("\"slug\"") && !policy.contains("margaret"), "{policy}");
+}
+
+#[tokio::test]
+async fn a_draft_tokenizes_a_name_in_a_kept_column_that_has_become_text() {
+    let schema = "CREATE TYPE stage AS ENUM ('new', 'paid');
+        CREATE TABLE orders (id serial, item_id uuid, created_at date, is_paid bool, status stage);";
+    let policy = draft_for_request(schema, "health").await;
+    let masker = Masker::new(&Key::from_bytes([7; 32]), &Policy::parse(&policy).unwrap());
+    for (column, value) in [
+        ("id", "17"),
+        ("item_id", "6d92078a-8246-4ba4-ae5b-76104861e7dc"),
+        ("created_at", "2026-01-31 12:00:00+00"),
+        ("is_paid", "true"),
+        ("status", "paid"),
+    ] {
+        let column_type = ColumnType::Text { max_length: None };
+        let mut masker = masker.create_column_masker("public", "orders", column, column_type);
+        let is_kept = [value, "jkowalski"].map(|value| {
+            let mut output = String::new();
+            masker.mask_value(value, &mut output).unwrap();
+            output == value
+        });
+        assert_eq!(is_kept, [true, false], "{column}: {policy}");
+    }
+}

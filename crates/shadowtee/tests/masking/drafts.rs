@@ -571,3 +571,24 @@ fn the_check_names_what_an_earlier_draft_keeps_without_a_reason_or_a_type() {
     assert_eq!(list_named_fields(rules), [""; 0]);
     assert_eq!(list_named_fields(&workspace.draft_policy("--har a.har")), [""; 0]);
 }
+
+#[test]
+fn a_draft_names_no_repeated_key_of_a_map_and_the_check_finds_those_of_an_earlier_draft() {
+    let names = ["jkowalski", "mokonkwo", "tnakamura", "lfernandez", "alindqvist", "kprzybylski"];
+    let workspace = Workspace::create();
+    workspace.write_har(names.repeat(2).into_iter().map(|name| {
+        build_entry(
+            "https://shop.test/posts",
+            &json!({"reactions": {name: "like"}, "vorname": "x"}),
+        )
+    }));
+    let policy = workspace.draft_policy("--har a.har");
+    assert!(policy.contains("vorname") && !names.iter().any(|it| policy.contains(it)), "{policy}");
+
+    let rules = "[inbound.'POST /posts']\ntokenize = ['request.reactions.jkowalski']";
+    workspace.write_file("policy.toml", format!("# A draft by shadowtee\n{rules}"));
+    let output = workspace.run_command("policy check --policy policy.toml --har a.har", 0);
+    let is_warning =
+        |line: &str| line.contains("`request.reactions`") && line.contains("1 of its keys");
+    assert!(output.lines().any(is_warning) && !output.contains("jkowalski"), "{output}");
+}
