@@ -64,6 +64,18 @@ fail. With a constant, one of two and one of 1,000 amounts, at least 17 of 18 pa
 - The simulation of a random value on a random path then failed in 2 of 90 runs instead of 1. Both were chance, which the further executions had merely moved: the candidate took a path of 8 or 20% in more than 4
   of 28 rounds, and the control in none. A path that the control has taken for another request now gets 64 rounds the first time.
 
+## The frequency of a random path
+
+A path of 25% is not rare, and the control's variation cleared it at any frequency of the candidate (MUTANT-12).
+
+| Option | Result |
+|---|---|
+| A sign test over the run's first rounds | Rejected by calculation. 60 requests give about 15 against 0, which is 3.9 standard deviations. A threshold below that fails some correct run with many such fields. |
+| A sequential test in the further executions of one request | Chosen. It stops once the counts are within one standard deviation, and finds a difference from 4.5. |
+
+The control must both take and omit the path in those executions, since a side that remembers the request differs in all of them. In 20 simulated runs of 60 requests each, 25% against 0, 75 or 100%
+and 75% against 100% always fail, and equal shares of 25, 50 and 90% always pass.
+
 ## A correction of the rule
 
 "If the control equals production, the comparison is exact" cannot hold for a choice: the control has production's value by chance in half of the requests. It holds for a value of the request. For any

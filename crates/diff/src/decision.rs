@@ -309,7 +309,9 @@ fn decide_from_rounds(results: &[RoundResult], conditions: Conditions) -> Decisi
     }
     if is_ever_reproduced && conditions.can_blame {
         // A control that takes several paths needs new processes to show that they are a random choice.
-        let has_other_paths = results.iter().any(|result| !result.is_reproduced());
+        let mut deviations = results.iter().flat_map(|result| &result.candidate);
+        let has_other_paths = results.iter().any(|result| !result.is_reproduced())
+            || deviations.any(|found| last.candidate.iter().any(|it| it.is_reverse_of(found)));
         let max_round_count = match has_other_paths {
             true => MAX_ROUND_COUNT / 2,
             false => MAX_INCONSISTENT_ROUND_COUNT,
@@ -455,7 +457,9 @@ fn find_regressions<'a>(
         indexes.retain(has_same_path);
     }
     let is_persistent = |deviation: &&Deviation| {
-        indexes.iter().all(|index| get_deviations(index).iter().any(|other| other.is_at(deviation)))
+        let confirms =
+            |other: &Deviation| other.is_at(deviation) && !other.is_reverse_of(deviation);
+        indexes.iter().all(|index| get_deviations(index).iter().any(confirms))
             && !conditions.profile.is_uncheckable(conditions.route, deviation)
     };
     let regressions =

@@ -60,6 +60,21 @@ impl Deviation {
         self.channel == other.channel && self.field == other.field
     }
 
+    /// Whether the other side has the surplus in `other`.
+    pub(crate) fn is_reverse_of(&self, other: &Self) -> bool {
+        let sides = self.get_surplus_side().zip(other.get_surplus_side());
+        self.is_at(other) && sides.is_some_and(|(own, other)| own != other)
+    }
+
+    /// Returns the side that alone has a row, a write, a call or a member, if that is what deviates.
+    pub(crate) fn get_surplus_side(&self) -> Option<Side> {
+        match self.kind {
+            DifferenceKind::Extra | DifferenceKind::Repeated => Some(Side::Candidate),
+            DifferenceKind::Missing => Some(Side::Control),
+            _ => None,
+        }
+    }
+
     /// Whether the executions took different paths, rather than produced different values.
     pub(crate) fn is_structural(&self) -> bool {
         self.terms.is_empty() && self.kind != DifferenceKind::Reordered
@@ -85,13 +100,7 @@ impl Deviation {
 
     /// Returns it as a path that `side` alone has taken. It must be between the control and the candidate.
     pub(crate) fn to_rare_path(&self, side: Side) -> RarePath {
-        let direction = match (self.kind, side) {
-            (DifferenceKind::Missing, Side::Control)
-            | (DifferenceKind::Extra | DifferenceKind::Repeated, Side::Candidate) => 1,
-            (DifferenceKind::Missing, Side::Candidate)
-            | (DifferenceKind::Extra | DifferenceKind::Repeated, Side::Control) => 2,
-            _ => 0,
-        };
+        let direction = self.get_surplus_side().map_or(0, |it| if it == side { 1 } else { 2 });
         RarePath {
             channel: self.channel,
             hash: xxh3_64_with_seed(self.field.as_bytes(), direction),

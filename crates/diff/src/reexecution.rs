@@ -1,6 +1,6 @@
 //! Collects the rounds of one request until they decide its verdict.
 
-mod path_values;
+mod path_samples;
 mod rare_paths;
 mod replaced;
 
@@ -12,7 +12,7 @@ use shadowtee_verdict::{
     Comparison, DifferenceKind, Disposition, InconclusiveReason, Suspect, VerdictKind,
 };
 
-pub use self::path_values::PathSamples;
+pub use self::path_samples::PathSamples;
 pub use self::replaced::ReplacedExecution;
 use crate::cause::assign_causes;
 use crate::clearing::{ControlChanges, list_unexplained};

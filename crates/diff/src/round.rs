@@ -122,7 +122,7 @@ pub(crate) struct RoundResult {
     pub(crate) input_fields: Vec<String>,
     /// Whether it is of a spare pair's execution that is none of the request's rounds.
     pub(crate) is_replaced_repetition: bool,
-    /// Whether each side has had the values of `candidate` whenever it took one rare path.
+    /// Whether the samples of a random path have shown that `candidate` is no chance.
     pub(crate) is_from_path_samples: bool,
     /// The fields in which the sides of a replaced execution differ again on its inputs.
     pub(crate) repeated_fields: Vec<String>,

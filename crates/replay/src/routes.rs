@@ -115,6 +115,8 @@ pub(crate) struct RouteHistory {
     pub doubt_checks: HashMap<u64, Backoff>,
     /// Repeating a request before its search, to find random values.
     pub noise_checks: Backoff,
+    /// Repeating a request whose control has made a write that production lacks.
+    pub random_write_checks: Backoff,
     /// Repeating a request with a server error on a clock that does not go back.
     pub clock_reset_checks: Backoff,
     /// Repeating a mismatch on a running clock.

@@ -89,9 +89,9 @@ struct FieldProfile {
     has_varied: bool,
     /// Only the entry for the name of a [`RarePath`] has any.
     rare_path_counts: PathCounts,
-    /// In how many requests the sides' first executions have differed here by a path that both take.
+    /// In how many requests the sides' first executions have differed here by a random path.
     path_request_count: u64,
-    /// Whether the candidate has other values on that path.
+    /// Whether the candidate has other values on that path, or takes it with another frequency.
     has_wrong_path: bool,
     /// Whether the candidate has differed here in only some rounds, and restarts showed no such control.
     is_intermittent: bool,
@@ -229,22 +229,15 @@ impl Profile {
             .is_some_and(|it| it.rare_path_counts.has_other_side(side))
     }
 
-    /// Counts a request in which one of `sides` has left the usual path at `deviation`, if the other side has done so in
-    /// another request. Returns whether to compare the values on that path.
-    pub fn count_path_request(
-        &mut self,
-        route: &str,
-        deviation: &Deviation,
-        sides: &[Side],
-    ) -> bool {
-        let mut is_due = false;
-        if sides.iter().any(|&side| self.has_other_side(route, deviation, side)) {
-            self.update_field(route, &deviation.field, |field| {
-                field.path_request_count += 1;
-                is_due = field.path_request_count.is_power_of_two() && !field.has_wrong_path;
-            });
-        }
-        is_due
+    /// Counts a request in which a side has left the usual path at `field`. Returns the count, unless that path is known
+    /// to be wrong.
+    pub fn count_path_request(&mut self, route: &str, field: &str) -> Option<u64> {
+        let mut count = None;
+        self.update_field(route, field, |field| {
+            field.path_request_count += 1;
+            count = Some(field.path_request_count).filter(|_| !field.has_wrong_path);
+        });
+        count
     }
 
     pub fn record_wrong_path(&mut self, route: &str, field: &str) {

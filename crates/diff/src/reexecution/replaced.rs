@@ -18,7 +18,7 @@ pub struct ReplacedExecution {
     pub is_serving: bool,
     /// A further execution on its inputs.
     pub repetition: Option<Round>,
-    /// Present if its sides are from two rounds, in which they took one rare path.
+    /// Present if it is an example of what the samples of a random path have shown.
     path_deviations: Option<Vec<Deviation>>,
 }
 

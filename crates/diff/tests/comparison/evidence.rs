@@ -328,6 +328,10 @@ fn passes_with_vouchers(seed: u64, get_amount: impl Fn(Execution) -> usize) -> b
             }
         }));
     }
+    passes_gate(&summary)
+}
+
+fn passes_gate(summary: &RunSummary) -> bool {
     let reasons = summary.count_inconclusive_reasons();
     let count = reasons.get(&InconclusiveReason::NotReproduced).copied().unwrap_or(0);
     summary.verdicts.mismatches == 0
@@ -368,4 +372,50 @@ fn a_wrong_amount_in_a_round_with_different_random_paths_is_no_match() {
         });
         assert!(description.starts_with("not_reproduced"), "seed {seed}: {description}");
     }
+}
+
+/// Returns the verdicts of `request_count` requests, of which the control reviews a random `percentages[0]`, and the
+/// candidate `percentages[1]`.
+fn summarize_reviews(seed: u64, request_count: usize, percentages: [usize; 2]) -> RunSummary {
+    let (mut session, mut summary) = (Session { seed, ..Session::new() }, RunSummary::default());
+    for _ in 0..request_count {
+        summary.add(&session.compare_service("POST /a", |execution| {
+            let percentage = execution.select(percentages[0], percentages[1]);
+            match execution.random.draw_below(100) < percentage {
+                true => write(&[("reviews", "", "order_id=7")]),
+                false => write(&[]),
+            }
+        }));
+    }
+    summary
+}
+
+#[test]
+fn a_random_write_fails_the_gate_only_if_the_candidate_has_another_frequency() {
+    for (percentages, expected) in [
+        ([25, 0], 0),
+        ([25, 100], 0),
+        ([25, 75], 0),
+        ([75, 100], 0),
+        ([25, 25], 20),
+        ([50, 50], 20),
+        ([90, 90], 20),
+    ] {
+        let seeds = (0..20).filter(|&seed| passes_gate(&summarize_reviews(seed, 60, percentages)));
+        assert_eq!(seeds.count(), expected, "{percentages:?}");
+    }
+}
+
+#[test]
+fn a_round_in_which_only_the_control_writes_confirms_none_in_which_only_the_candidate_does() {
+    let count_round = create_round_counter();
+    let description = Session::new().describe_service("POST /a", |execution| {
+        // The sides change their paths with the first new processes.
+        let is_early = count_round(execution).is_none_or(|index| index < 3);
+        match execution.select(!is_early, is_early) {
+            true => write(&[("reviews", "", "order_id=7")]),
+            false => write(&[]),
+        }
+    });
+    assert!(!description.starts_with("mismatch"), "{description}");
 }

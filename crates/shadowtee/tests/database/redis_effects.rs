@@ -171,8 +171,12 @@ async fn an_execution_reports_its_net_changes_which_an_undo_reverts() {
             ),
             (&["LPOP list", "LMPOP 1 list LEFT"], "list: removed=[a] removed_at_head=1"),
             (
-                &["XADD stream MAXLEN ~ 9 2-0 x b", "XTRIM stream MAXLEN 9;XADD stream 2-0 x b"],
-                "cache xtrim stream: command=xtrim arguments=[MAXLEN 9]; stream: added=[{id=2-0 fields={x=b}}]",
+                &["XADD stream MAXLEN ~ 9 3-0 x b"],
+                "cache xtrim stream: command=xtrim arguments=[MAXLEN 9]; stream: added=[{id=3-0 fields={x=b}}]",
+            ),
+            (
+                &["XTRIM stream MAXLEN 9;XADD stream 4-0 x b"],
+                "cache xtrim stream: command=xtrim arguments=[MAXLEN 9]; stream: added=[{id=4-0 fields={x=b}}]",
             ),
             (
                 &["LTRIM list 0 9", "LTRIM list 0 9;LTRIM list 0 9"],

@@ -126,7 +126,7 @@ impl RequestReplay<'_> {
     }
 
     /// Adds the kept executions to `rounds`, which are those of `best`. One with a further difference is repeated on
-    /// its own inputs, which shows whether those are the cause. Then compares the values on a rare path, if that is due.
+    /// its own inputs, which shows whether those are the cause. Then compares a random path, if that is due.
     pub(super) async fn add_kept_differences(
         &mut self,
         rounds: &mut Reexecution,

@@ -18,6 +18,9 @@ use crate::engine::{Engine, SessionMemory};
 
 /// A search makes further attempts only on a route where those have recently found a state.
 const NARROW_ATTEMPT_COUNT: usize = 4;
+/// A write that production lacks gets this many executions to be omitted, and this many to be made again.
+const MAX_EQUAL_DRAW_COUNT: usize = 8;
+const MAX_DRAW_COUNT: usize = 32;
 
 /// Whether production's request failed and the control's did not fail alike. A client may then have repeated it at once.
 pub(super) fn has_production_failed_alone(round: &Round) -> bool {
@@ -225,6 +228,29 @@ impl RequestReplay<'_> {
             || self.engine.production.check_retention(subject.get_start()..subject.get_end())
     }
 
+    /// Whether `best` lacks only a counterpart of a write that the control makes at random. It must then reproduce
+    /// production on the same view, and make that write again afterwards, which a process that remembers the request does not.
+    async fn is_write_random(&self, best: &Outcome) -> Result<bool, ReplayError> {
+        if best.distance > 0
+            || !best.counterparts.own.has_unmatched_write
+            || !self.use_route(|it| it.random_write_checks.try_acquire())
+        {
+            return Ok(false);
+        }
+        let (mut is_reproduced, mut is_random, mut count) = (false, false, 0);
+        while !is_random
+            && count < if is_reproduced { MAX_DRAW_COUNT } else { MAX_EQUAL_DRAW_COUNT }
+        {
+            let execution = self.execute_on_spare_pair(&best.view, 0, AllowedHistory::Any).await?;
+            let (attempt, _) = self.assess_execution(best.view.clone(), execution);
+            is_random = is_reproduced && attempt.commits.has_unmatched_write;
+            is_reproduced |= attempt.is_reproduced();
+            count += 1;
+        }
+        self.use_route(|it| it.random_write_checks.record_attempt(is_random));
+        Ok(is_random)
+    }
+
     /// Returns what the result `best` of `search` leaves open about the state, whatever further rounds show.
     pub(super) async fn list_state_caveats(
         &self,
@@ -233,7 +259,9 @@ impl RequestReplay<'_> {
     ) -> Result<Vec<Caveat>, ReplayError> {
         let is_verified =
             || self.engine.production.read_history(|it| search.are_writes_verified(it));
-        let is_unverified = self.has_states && !(self.has_first_state() && is_verified())
+        let is_unverified = self.has_states
+            && !(self.has_first_state()
+                && (is_verified() || Box::pin(self.is_write_random(best)).await?))
             || self.has_write_that_production_lacks(best).await?
             || self.lacks_write_of_production(best);
         Ok(Vec::from_iter(is_unverified.then_some(Caveat::Unverified(InconclusiveReason::State))))
