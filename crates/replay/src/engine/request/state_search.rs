@@ -237,14 +237,16 @@ impl RequestReplay<'_> {
         {
             return Ok(false);
         }
+        let count_rows = |execution: &Execution| execution.round.control.list_rows().count();
         let (mut is_reproduced, mut is_random, mut count) = (false, false, 0);
         while !is_random
             && count < if is_reproduced { MAX_DRAW_COUNT } else { MAX_EQUAL_DRAW_COUNT }
         {
             let execution = self.execute_on_spare_pair(&best.view, 0, AllowedHistory::Any).await?;
+            let has_fewer_rows = count_rows(&execution) < count_rows(&best.execution);
             let (attempt, _) = self.assess_execution(best.view.clone(), execution);
             is_random = is_reproduced && attempt.commits.has_unmatched_write;
-            is_reproduced |= attempt.is_reproduced();
+            is_reproduced |= has_fewer_rows && attempt.is_reproduced();
             count += 1;
         }
         self.use_route(|it| it.random_write_checks.record_attempt(is_random));
