@@ -81,8 +81,8 @@ pub struct Report {
     pub unclassified_fields: Vec<String>,
     /// Columns that only one side has, and what a migration added.
     pub schema_changes: Vec<String>,
-    /// Connections to production's database addresses, all of which led to an overlay.
-    pub database_connections: BTreeMap<Side, BTreeMap<String, u64>>,
+    /// Connections to production's database addresses, all of which led to an overlay, by side or under `both`.
+    pub database_connections: BTreeMap<String, BTreeMap<String, u64>>,
     /// The number of requests to which each of the run's rules applied.
     pub rule_usage: BTreeMap<String, u64>,
     /// The run's rules, the newer `accept` rules and the waivers that never applied.
@@ -287,7 +287,7 @@ impl Report {
             routes,
             unclassified_fields: results.unclassified_fields.clone(),
             schema_changes: summary.schema_changes.iter().cloned().collect(),
-            database_connections: summary.database_connections.clone(),
+            database_connections: count_database_connections(run, summary),
             rule_usage: summary.rule_usage.clone(),
             uncompared_effects,
             timeline: summary
@@ -340,6 +340,24 @@ fn list_unused_rules(
     });
     let names = names.into_iter().filter(|name| !summary.rule_usage.contains_key(name));
     names.chain(waivers.map(ToString::to_string)).collect()
+}
+
+/// A state server counts its connections without their sides. The sides may share one, unless exactly one of
+/// them has a migration.
+fn count_database_connections(
+    run: &Run,
+    summary: &RunSummary,
+) -> BTreeMap<String, BTreeMap<String, u64>> {
+    let has_migration = |service: &NamedService| !service.config.migration_command.is_empty();
+    let may_share_server = (run.spec.control.as_ref())
+        .is_some_and(|control| has_migration(control) == has_migration(&run.spec.candidate));
+    let mut connections = BTreeMap::<_, BTreeMap<_, u64>>::new();
+    for (side, logins) in &summary.database_connections {
+        let owner = if may_share_server { "both".into() } else { side.to_string() };
+        let counts = connections.entry(owner).or_default();
+        logins.iter().for_each(|(login, count)| *counts.entry(login.clone()).or_default() += count);
+    }
+    connections
 }
 
 fn describe_run(run: &Run, summary: &RunSummary) -> RunDescription {

@@ -1,6 +1,7 @@
 //! Which sessions a live run sheds when it falls behind.
 
-use std::time::Duration;
+use std::ops::Range;
+use std::time::{Duration, Instant};
 
 /// How far behind a request is when it is about to start.
 pub(crate) struct Backlog {
@@ -16,11 +17,34 @@ pub(crate) struct LagLimit {
     /// The lag that the run started with and has not yet worked off. It is not held against the
     /// run, which may have begun at an old snapshot.
     initial_lag: Duration,
+    /// The last wait for a stalled change log, which is no overload either.
+    stall: Option<Range<Instant>>,
+    /// The part of that wait that the run has not yet worked off.
+    stall_lag: Duration,
 }
 
 impl LagLimit {
     pub fn new(max_lag: Duration) -> Self {
-        Self { max_lag, initial_lag: Duration::MAX }
+        Self { max_lag, initial_lag: Duration::MAX, stall: None, stall_lag: Duration::ZERO }
+    }
+
+    /// Records a wait for a stalled change log, unless a known one ends as late.
+    pub fn record_stall(&mut self, stall: Range<Instant>) {
+        if self.stall.as_ref().is_none_or(|known| known.end < stall.end) {
+            self.stall_lag = stall.end - stall.start;
+            self.stall = Some(stall);
+        }
+    }
+
+    /// Returns the part of a request's `lag` that the last stall may have caused.
+    fn attribute_to_stall(&mut self, lag: Duration) -> Duration {
+        match &self.stall {
+            Some(stall) if stall.end.elapsed() < lag => (stall.end - stall.start).min(lag),
+            _ => {
+                self.stall_lag = self.stall_lag.min(lag);
+                self.stall_lag
+            }
+        }
     }
 
     /// Whether to shed the request and the rest of its session.
@@ -33,6 +57,7 @@ impl LagLimit {
             true => backlog.lag,
             false => backlog.lag - self.initial_lag,
         };
+        let lag = lag.saturating_sub(self.attribute_to_stall(backlog.lag));
         if backlog.is_bottleneck {
             lag > self.max_lag / 4 * 3
         } else if backlog.is_first_of_session {
@@ -60,6 +85,21 @@ mod tests {
         assert!(limit.should_shed(&build_backlog(76, true, false)));
         assert!(!limit.should_shed(&build_backlog(150, false, false)));
         assert!(limit.should_shed(&build_backlog(151, false, false)));
+    }
+
+    #[test]
+    fn a_wait_for_the_change_log_is_no_lag_until_the_run_has_worked_it_off() {
+        let mut limit = LagLimit::new(Duration::from_secs(100));
+        assert!(!limit.should_shed(&build_backlog(0, false, true)));
+        let start = Instant::now();
+        let stall = start..start + Duration::from_secs(110);
+        limit.record_stall(stall.clone());
+        assert!(!limit.should_shed(&build_backlog(185, true, false)));
+        assert!(limit.should_shed(&build_backlog(186, true, false)));
+        // A request that was due after the stall shows how much of it remains.
+        assert!(!limit.should_shed(&build_backlog(0, false, true)));
+        limit.record_stall(stall);
+        assert_eq!(limit.stall_lag, Duration::ZERO);
     }
 
     #[test]
