@@ -104,6 +104,19 @@ impl RowReference {
         }
     }
 
+    /// Takes the values that `update` has changed in its row, which production's version then has too.
+    pub fn apply_update(&mut self, update: &RowChange) {
+        let changes =
+            update.table.columns.iter().zip(update.old_values.iter().zip(&update.new_values));
+        for (column, (_, new)) in changes.filter(|(_, (old, new))| old != new) {
+            if let Some(index @ 1..) =
+                self.table.columns.iter().position(|it| it.name == column.name)
+            {
+                self.values[index].clone_from(new);
+            }
+        }
+    }
+
     /// Refers to the value at `index` of the row `values` of `table`. The columns that `is_selected` identify that row.
     pub fn new(
         source: Source,

@@ -82,6 +82,7 @@ impl Resolver {
     ) -> Result<Vec<(u64, String)>, ReplayError> {
         let _guard = self.lock.lock().await;
         let (mut pending, mut deleted_ids) = (HashMap::default(), HashSet::default());
+        let mut updates = Vec::new();
         for DatedDifference { difference, references, .. } in differences.iter() {
             let change = get_change(difference);
             let key = find_key(&change.table)
@@ -94,6 +95,12 @@ impl Resolver {
                 {
                     _ = deleted_ids.insert(own.id)
                 }
+                (Some(own), RowDifference::Columns { control, .. })
+                    if control.operation == RowOperation::Update
+                        && own.source != Source::Migration =>
+                {
+                    updates.push((own.id, control))
+                }
                 (None, RowDifference::Columns { .. } | RowDifference::Missing(_)) => self
                     .taken_keys
                     .borrow_mut()
@@ -101,6 +108,9 @@ impl Resolver {
                 _ => {}
             }
             pending.extend(references.iter().map(|it| (it.id, it.clone())));
+        }
+        for (id, update) in updates {
+            pending.entry(id).and_modify(|reference| reference.apply_update(update));
         }
         pending.retain(|id, _| !deleted_ids.contains(id));
         let keys = self.resolve_references(production, pending).await?;
