@@ -263,7 +263,9 @@ impl Engine {
         if let Some(feed) =
             self.difference_feed.as_ref().filter(|_| check.deferrals.other_partitions)
         {
-            feed.wait_until_finished(subject.get_start()).await;
+            if !feed.wait_until_finished(subject.get_start()).await {
+                subject.has_missed_writes.set(true);
+            }
             self.check_diverged_ids(check.tables.iter().copied())?;
             has_further_rows = true;
         }
