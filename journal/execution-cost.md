@@ -177,7 +177,6 @@ The last column has the same `state` misses as the first (7 against 6 of 4,709),
 - The partition threads of `checkout` have no large item. The idle check has 16%, the allocator 8%, race trials 6%, writes to sockets 5%, and the search for cleared booleans 4%.
 - The launcher of each service takes 0.3% of a core on that loaded machine, even while the service is idle. Half of that is its ten wake-ups a second, so cheaper reads of `/proc` would gain 1 to 2% of a run.
 - I guessed that the retained versions of hot rows would dominate at high rates. In a plain PostgreSQL with an old snapshot, a lookup took 3 µs without them, 41 µs with 1,500 and 86 µs with 3,000. For a service that is about one more round trip.
-  The applier pays it for each update of the row, though, so its cost grows with the square of the row's rate (LOAD-6, still open). It could remember the `ctid` of the rows of its last batch, and find
-  the newest version from there with `currtid2`, which visits only that batch's versions. That is not built.
+  The applier pays it for each update of the row, though, so its cost grows with the square of the row's rate (LOAD-6). It now [remembers where such a row is](hot-rows.md).
 - A start of a pair costs about 0.3 s of our own CPU time on that machine, estimated from the samples of bubblewrap, `nft`, the helpers and the new backends in the run of `checkout`. The rest of the 1.4 s of `delivery` is presumably the service's.
 - I found no lock that the partitions of a worker hold for long. They share the history's read lock, the comparator's profile, and one `ioctl` on the server's log pipe for each reset and each reading of commits. This was read, and not measured with many partitions.

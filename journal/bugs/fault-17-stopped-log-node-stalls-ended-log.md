@@ -10,7 +10,7 @@
   a file is not durable.
 - **Rejected:** Trusting any majority: a replica with an empty disk and one that was down during a takeover would end a
   log that has a successor.
-- **Cost:** One more field in a probe's answer. If a second log node restarts while the first is down, readers at a
-  log's end still wait for the first.
+- **After a restart,** a replica still knows that, if it has recorded it in `files/.complete` and its Raft group's marker proves that the disk is the same.
+- **Cost:** One more field in a probe's answer. If a second log node reboots while the first is down, readers wait for the first, as the shard does (H8).
 - **Test:** `a_majority_proves_that_a_file_is_missing` in `crates/shadowtee/tests/log/files.rs`, and
   `tests/cases/faults/one_log_node_down_stalls_ended_log.py`.

@@ -12,9 +12,9 @@
   until it exits.
 - **Rejected:** Starting the proxies last: each restart of `up` would refuse users for the whole snapshot. Never
   exiting: a script could no longer tell a wrong `source_url` from the exit status.
-- **Cost:** A node that cannot start is reported after 2 s instead of at once. A failed snapshot is not repeated by
-  `up`, so the operator starts the run.
+- **Cost:** A node that cannot start is reported after 2 s instead of at once. The snapshot node repeats a failed
+  snapshot, within its limits on reading production, and `up` starts the run once a new generation exists.
 - **Test:** `a_gateway_with_clients_outlives_a_failed_start_of_up` in `crates/shadowtee/tests/cli/cluster.rs`, and
   `log_crash_during_snapshot_stops_gateway.py` and `agent_crash_after_upgrade_stops_gateway.py` in
   `tests/cases/gateway`.
-  `setup_trial_stops_gateway.py` there covers the trial.
+  `setup_trial_stops_gateway.py` there covers the trial, and `up_starts_no_run_after_failed_snapshot.py` the later run.

@@ -9,7 +9,9 @@
   of that table instead. Large objects are rows of a table that only private databases load. [Patches](../patches.md)
   has the options.
 - **What remains:** Beyond that memory, or after a truncation of over 16 MiB of rows or a large object of that size, the
-  session is still `state`. Nothing bounds the sum over all sessions.
+  session is still `state`. Without a change log, nothing bounds the sum over all sessions.
+- **The sum:** Above the partition's buffer, idle sessions [release their rows](../memory-bounds.md), and restore them from the log at their next request.
+  `tests/cases/load/session_rows_exhaust_worker_memory.py` shows that.
 - **Cost:** Each execution still loads all of its session's rows. A truncation that production's rows do not represent
   costs a reset of a spare pair.
 - **Test:** `large_patch_keeps_session.py`, `truncation_keeps_session.py` and `session_reads_its_large_object.py` in

@@ -6,7 +6,7 @@
 use core::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use core::sync::atomic::{AtomicI64, AtomicU8, AtomicU32, AtomicU64};
 
-/// The name of the file, which is in the library's directory.
+/// The socket from which the server receives the memory. It is in the library's directory.
 pub const MEMORY_FILE_NAME: &str = "branches";
 /// An update takes two entries. An insert, deletion, row lock, notification or commit takes one.
 pub const MAX_ENTRY_COUNT: usize = 500_000;

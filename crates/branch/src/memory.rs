@@ -62,3 +62,18 @@ impl SharedMemory {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shared_memory_is_on_no_disk() {
+        let directory = tempfile::tempdir().unwrap();
+        let memory = SharedMemory::create(&directory.path().join("branches"), 1).unwrap();
+        let start = format!("{:x}-", memory.mapping.as_ptr().addr());
+        let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
+        let line = maps.lines().find(|line| line.starts_with(&start)).unwrap();
+        assert!(line.contains("/memfd:"), "{line}");
+    }
+}
