@@ -26,11 +26,11 @@ These are single runs on four shared cores of a machine with a load average of 7
 | Before, 40 s, as the tester reported | About half, 30 s after the last request |
 | After, 40 s | 40 of 40 after 3 s |
 | After, 400 s | 400 of 400 after 3 s |
-INDEXED_ROW
+| After, 40 s, with an index on the counter | 7 of 40 after 30 s |
 
 Ten times the rate was not tried.
 
 ## What remains
 
-An update of an indexed column is no HOT update, and inserts an entry into each unique index. That insert visits every entry with the same key, so its cost is still quadratic. The extension could skip the
+An update of an indexed column is no HOT update, and inserts an entry into each unique index. That insert presumably visits every entry with the same key, so its cost is still quadratic. The extension could skip the
 check for an unchanged key by wrapping the index's access method, which needs bindings for that structure in five releases. A request that reads a hot row still visits its versions once.

@@ -42,14 +42,14 @@ Those with an ID are in the [open bugs](open-bugs.md). The others were read, and
 | `engine/timeline` | `MAX_EXACT_SHORT_STEP_COUNT`, `MAX_STRETCHED_STEP` | A sleep below 1 ms lasts up to 10 ms | Read |
 | `engine/keys` | `MAX_SESSION_KEY_COUNT` | The session reads its oldest keys as it reads other sessions', so another's later write of a collection hides its own | Read |
 | `instance/store/redis/state_effects` | `MAX_LATE_WRITE_COUNT` | Further late writes of a key are visible with the last timed one | Read |
-| `engine/differences` | `MAX_LATE_PART_COUNT` | The late transactions take effect together | Read |
+| `engine/differences` | `MAX_LATE_PART_COUNT` | The late transactions take effect together | One run with 20 matched, and found a wrong last one |
 | `engine/request/shared_keys` | `OVERLAP_TIMEOUT`, `MAX_FILL_DELAY` | An overlapping write that is not published by then does not excuse a stale cache, which is then a mismatch | Read |
 | `engine/request/unknown_rows` | `MAX_KEY_COUNT`, `MAX_RESPONSE_DELAY`, `OVERLAP_TIMEOUT`, `MAX_FAILED_WAIT_COUNT` | Further rows get no substitute, so a value that no request has written there does not excuse a mismatch | Read |
 | `instance/recorder` | `MAX_SHARED_CALL_BYTES` | Further reads from a stub or a context-free recording are not compared | Read |
 | `instance/recorder` | `MAX_UNOWNED_COUNT` | Further writes without a request fail the gate, but further such calls are discarded | Read |
-| `profile` | `MAX_FIELD_COUNT`, `MAX_FORMAT_COUNT` | Nothing is learned about further fields, or the oldest format is forgotten | PROFILE_EVIDENCE |
+| `profile` | `MAX_FIELD_COUNT`, `MAX_FORMAT_COUNT` | Nothing is learned about further fields, or the oldest format is forgotten | Read. An attempt to exceed it stalled first ([BOUND-5](bugs/bound-5-many-random-fields.md)) |
 | `profile/reuse` | `SLOT_COUNT` | A reuse of an older random value is not noticed | Read |
-| `identifier/session` | `MAX_MAPPING_COUNT`, `MAX_MAPPING_BYTES`, `MAX_IDENTIFIER_BYTES`, `MAX_NEW_SERIAL_COUNT`, `MAX_NAMESPACE_COUNT` | Both sides get production's identifier in place of their own | `load/one_past_limits.py` for the write; read |
+| `identifier/session` | `MAX_MAPPING_COUNT`, `MAX_MAPPING_BYTES`, `MAX_IDENTIFIER_BYTES`, `MAX_NEW_SERIAL_COUNT`, `MAX_NAMESPACE_COUNT` | Both sides get production's identifier in place of their own | `load/one_past_limits.py` for the write. In one run, reads of 4 of 1,100 identifiers matched |
 | `identifier/keys` | `GENERATION_LENGTH` | An older generated key is not recognized | Read |
 | `identifier/relations` | `MAX_CONTAINER_COUNT`, `MAX_CONTAINER_LENGTH` | A random value inside a further one is not related to it | Read |
 | `identifier/rewrite` | `MAX_SEPARATED_COUNT` | Further identifiers of several terms are not rewritten | Read |
@@ -99,7 +99,7 @@ Those with an ID are in the [open bugs](open-bugs.md). The others were read, and
 | `instance/recorder` | `MAX_EXTRA_EFFECT_COUNT`, `MAX_EXTRA_CALL_BYTES` | Further effects are discarded, and the side already differs from production | Unit test |
 | `instance/recorder` | `MAX_WRITE_BYTES` | `unverified_rows`, or a mismatch if only the candidate exceeds it | Read |
 | `instance/email` | `MAX_LINE_COUNT` | The message is not parsed | Read |
-| `http_client/http2` | `MAX_BODY_BYTES`, `MAX_HEAD_BYTES` | The side has failed | BODY_EVIDENCE |
+| `http_client/http2` | `MAX_BODY_BYTES`, `MAX_HEAD_BYTES` | The side has failed | Read. Over HTTP/1.1, a candidate's 70 MB were a mismatch in one run |
 | `http_client/conversation` | `TURN_TIMEOUT`, `MAX_CONTROL_WAIT` | The side has stalled in that turn | Read |
 | `history` (`replay`) | `MAX_LATENCY` | Earlier calls of the request have no recording | Read |
 | `rotation` | `MAX_ROTATION_COUNT` | The session has a gap (B4) | Read |
@@ -135,14 +135,14 @@ Those with an ID are in the [open bugs](open-bugs.md). The others were read, and
 |---|---|---|---|
 | `pairing` | `MAX_SMALL_COMBINATION_COUNT`, `MAX_COMBINATION_COUNT` | Elements are paired by features, and the rest in order | `load/one_past_limits.py` |
 | `channel/random_targets` | `MAX_SURPLUS_COUNT` | Further surplus writes stay unpaired | Read |
-| `channel/writes` | `MAX_STREAM_SKEW_MS`, `MAX_SEARCHED_LENGTH` | The values are compared as they are | Read |
+| `channel/writes` | `MAX_STREAM_SKEW_MS` | The values are compared as they are | Read |
 | `walk` | `MAX_TRANSLATION_COUNT`, `MAX_TRANSLATED_ELEMENT_COUNT`, `MAX_SELECTOR_COUNT` | No cache; pairing without translation; a shorter name | `load/one_past_limits.py`, for the first |
 | `pair` | `MAX_LITERAL_COUNT`, `MAX_WORD_COUNT` | No cache; the key is not respelled | Read |
 | `profile/choices` | `MAX_DIFFERENCE_COUNT`, `MAX_INTERVAL_EXPONENT` | The counts are halved; tests get no rarer | Read |
 | `profile/duration` | `MAX_RELATIVE_ERROR`, `MAX_ROUNDING_SHARE` | The value is no duration | Read |
 | `profile/edges` | `MAX_REQUESTED_DRAW_COUNT` | No further draw is requested | Read |
 | `profile/format` | `MAX_CHOICE_COUNT`, `MAX_WORD_COUNT` | The field has a format instead of a set of values | Read |
-| `profile/invariants` | `MAX_EQUAL_ROUND_COUNT`, `MAX_CHOICE_TEST_COUNT`, `MAX_INPUT_ROUND_COUNT`, `MAX_QUANTITY` | Thresholds of statistical tests, whose [error rates](noise-cost.md) were simulated | Read |
+| `profile/invariants` | `MAX_EQUAL_ROUND_COUNT`, `MAX_CHOICE_TEST_COUNT`, `MAX_INPUT_ROUND_COUNT`, `MAX_QUANTITY`, `MAX_SEARCHED_LENGTH` | Thresholds of statistical tests, whose [error rates](noise-cost.md) were simulated | Read |
 | `timestamp` | `MAX_UNIX_TIME_DISTANCE` | The number is no time, and is compared exactly | Read |
 | `evidence` | `MAX_BODY_BYTES`, `MAX_LINE_BYTES`, `MAX_ITEM_COUNT` | A report shows less | Read |
 | `deviation` | `MAX_SHOWN_BYTES`, `MAX_PREFIX_BYTES` | The same | Read |
