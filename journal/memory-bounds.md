@@ -36,7 +36,7 @@ Each figure is the peak of the worker's anonymous memory in one run of the dev p
 |---|---|---|---|
 | `large_candidate_responses_exhaust_memory.py` | Over 3 GiB, as reported | 247 MiB | 333 MiB, and 2,000 mismatches of 2,000 |
 | `redis_queue_exhausts_worker_memory.py` | 1,131 MiB, as reported | 375 MiB | 572 MiB. 28,401 of 60,000 matched, and the run had fallen `max_lag` behind for the rest |
-| `session_rows_exhaust_worker_memory.py`, with a buffer of 128 MiB | Over 1,540 MiB | 316 MiB | Under 400 MiB in the samples, when it was stopped at a third |
+| `session_rows_exhaust_worker_memory.py`, with a buffer of 128 MiB | Over 1,540 MiB | 316 MiB | At most 520 MiB in the samples of each 5 s, until it was stopped after 6850 of 12,000 sessions |
 
 ## A worker that starts late in a generation
 
