@@ -43,17 +43,23 @@ pub(crate) fn match_empty_tables(
 }
 
 impl SnapshotBuilder {
-    /// Like [`match_empty_tables`], with the matches that the store has recorded. `former_names` are the tables
+    pub(super) fn read_matches(&self) -> Matches {
+        let encoded = std::fs::read(self.store.get_empty_tables_path()).unwrap_or_default();
+        let record = serde_json::from_slice::<MatchRecord>(&encoded).ok();
+        record
+            .filter(|it| it.format_version == FORMAT_VERSION)
+            .map(|it| it.matches)
+            .unwrap_or_default()
+    }
+
+    /// Like [`match_empty_tables`], with the store's matches, which it updates. `former_names` are the tables
     /// that a saved follower has had, which stay unrecorded.
     pub(crate) fn check_empty_tables(
         &self,
         schema: &DatabaseSchema,
         former_names: &[QualifiedName],
     ) -> Result<()> {
-        let path = self.store.get_empty_tables_path();
-        let record = std::fs::read(&path).ok().and_then(|it| serde_json::from_slice(&it).ok());
-        let record = record.filter(|it: &MatchRecord| it.format_version == FORMAT_VERSION);
-        let recorded_matches = record.map(|record| record.matches).unwrap_or_default();
+        let (path, recorded_matches) = (self.store.get_empty_tables_path(), self.read_matches());
         let mut config = self.config.clone();
         let result = match_empty_tables(&config, schema, recorded_matches.clone());
         let Ok(matches) = result else {

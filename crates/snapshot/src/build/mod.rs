@@ -125,11 +125,7 @@ impl SnapshotBuilder {
         target: &Target,
     ) -> Result<BTreeMap<String, String>> {
         let result = self.copy_database(view, target).await;
-        match &result {
-            Ok(_) => self.record_load(),
-            Err(error) => _ = self.record_violation(&error.to_string()),
-        }
-        result
+        result.inspect_err(|error| _ = self.record_violation(&error.to_string()))
     }
 
     async fn copy_database(
@@ -143,7 +139,7 @@ impl SnapshotBuilder {
                 Globals::read(&view),
                 SchemaArchive::dump(&view, &target.programs, &self.masker),
             )?;
-            self.check_empty_tables(&schema, &[])?;
+            match_empty_tables(&self.config, &schema, self.read_matches())?;
             let tables = select_tables(&self.config, &schema);
             let copies = rows::plan_copies(self, &view, &schema, &tables, target).await?;
             let unenforced = self.list_placeholders(&view.client, &schema).await?;
@@ -155,9 +151,9 @@ impl SnapshotBuilder {
 
             self.progress.start_phase(Phase::Rows);
             rows::copy_tables(self, &view, target, copies).await?;
-            Ok((globals, archive, unenforced))
+            Ok((schema, globals, archive, unenforced))
         });
-        let (globals, archive, unenforced) = view.detect_session_end(load).await?;
+        let (schema, globals, archive, unenforced) = view.detect_session_end(load).await?;
         // An open snapshot holds back production's vacuum.
         drop(view);
 
@@ -165,6 +161,7 @@ impl SnapshotBuilder {
         archive.restore_constraints(target, self.config.snapshot.stream_count).await?;
         target.create_placeholders(&unenforced, |it| &it.index_statement).await?;
         globals.apply_role_settings(target).await?;
+        self.check_empty_tables(&schema, &[])?;
         Ok(globals.server_settings)
     }
 

@@ -1,4 +1,4 @@
-//! Remembers the constraints that masked rows have violated under a policy with which a load has succeeded.
+//! Remembers the constraints that masked rows have violated under a policy that already has a snapshot.
 //!
 //! Such a policy cannot have rules for what production has added since, and replacing it ends the live run. The
 //! record is the file `.violations[_NAME]` in the snapshot store.
@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::Fingerprint;
+use shadowtee_database::Snapshot;
 use tokio_postgres::Client;
 
 use crate::SnapshotBuilder;
@@ -30,16 +31,31 @@ fn find_violated_name(message: &str) -> Option<&str> {
 }
 
 impl SnapshotBuilder {
-    /// Returns `None` unless a load has succeeded with the fingerprint of its masker.
-    fn read_violations(&self) -> Option<BTreeSet<String>> {
-        let encoded = std::fs::read(self.store.get_violations_path()).ok()?;
-        let record: ViolationRecord = serde_json::from_slice(&encoded).ok()?;
-        ((record.format_version, record.fingerprint) == (FORMAT_VERSION, self.masker.fingerprint()))
-            .then_some(record.constraint_names)
+    fn read_violations(&self) -> BTreeSet<String> {
+        let encoded = std::fs::read(self.store.get_violations_path()).unwrap_or_default();
+        let record = serde_json::from_slice(&encoded).ok().filter(|it: &ViolationRecord| {
+            (it.format_version, it.fingerprint) == (FORMAT_VERSION, self.masker.fingerprint())
+        });
+        record.map(|record| record.constraint_names).unwrap_or_default()
     }
 
-    /// Returns whether it has succeeded. Without the record, a violation fails as in a first load.
-    fn write_violations(&self, constraint_names: BTreeSet<String>) -> bool {
+    /// Whether the store has a snapshot with the fingerprint of its masker.
+    fn has_snapshot(&self) -> bool {
+        let entries = std::fs::read_dir(self.store.directory()).into_iter().flatten().flatten();
+        let mut snapshots = entries.filter_map(|entry| Snapshot::open(&entry.path()).ok());
+        snapshots.any(|it| it.manifest().description.fingerprint == self.masker.fingerprint())
+    }
+
+    /// Records the constraint that the error `message` names. Returns whether another attempt can get further.
+    pub(crate) fn record_violation(&self, message: &str) -> bool {
+        let Some(name) = find_violated_name(message) else { return false };
+        let mut constraint_names = self.read_violations();
+        if !constraint_names.insert(name.into()) || !self.has_snapshot() {
+            return false;
+        }
+        tracing::warn!(
+            "masked rows violate {name}, which is enforced only if all its columns have rules"
+        );
         let (path, fingerprint) = (self.store.get_violations_path(), self.masker.fingerprint());
         let record =
             ViolationRecord { format_version: FORMAT_VERSION, fingerprint, constraint_names };
@@ -50,28 +66,6 @@ impl SnapshotBuilder {
             .is_ok()
     }
 
-    /// Records that the database has been loaded with its masker.
-    pub(crate) fn record_load(&self) {
-        if self.read_violations().is_none() {
-            self.write_violations(BTreeSet::new());
-        }
-    }
-
-    /// Records the constraint that the error `message` names. Returns whether another attempt can get further.
-    pub(crate) fn record_violation(&self, message: &str) -> bool {
-        let (Some(name), Some(mut names)) = (find_violated_name(message), self.read_violations())
-        else {
-            return false;
-        };
-        let is_new = names.insert(name.into()) && self.write_violations(names);
-        if is_new {
-            tracing::warn!(
-                "masked rows violate {name}. It is no longer enforced if a column of it has no rule"
-            );
-        }
-        is_new
-    }
-
     /// Lists the constraints of `schema` that get a placeholder. `client` is a session in production.
     pub(crate) async fn list_placeholders(
         &self,
@@ -79,6 +73,6 @@ impl SnapshotBuilder {
         schema: &DatabaseSchema,
     ) -> Result<Vec<UnenforcedConstraint>> {
         let (tables, names) = (Vec::from_iter(&schema.tables), self.read_violations());
-        list_placeholders(client, &tables, &self.masker, &names.unwrap_or_default()).await
+        list_placeholders(client, &tables, &self.masker, &names).await
     }
 }

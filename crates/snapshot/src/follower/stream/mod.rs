@@ -178,7 +178,6 @@ impl DatabaseStream {
         target: &Target,
         log: Option<ChangeLogWriter>,
     ) -> Result<Self> {
-        builder.record_load();
         confirmation::record_position(&builder.store, state.applied.position);
         let mut stream = Self::new(builder, state, tables, target, log)?;
         stream.log_context();
