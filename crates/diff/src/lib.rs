@@ -12,6 +12,7 @@ mod cause;
 mod channel;
 mod clearing;
 mod comparator;
+mod constant_time;
 mod decision;
 mod deviation;
 mod differences;

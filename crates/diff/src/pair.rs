@@ -25,6 +25,7 @@ use crate::identifier::{
 };
 use crate::input::Production;
 use crate::profile::Noise;
+use crate::round::Round;
 use crate::scope::{Scope, insert_field};
 use crate::selector::{is_cleared_boolean, is_field_kept};
 use crate::text::{Term, align_terms, is_separator, join_pieces, list_value_pairs};
@@ -98,6 +99,8 @@ pub(crate) struct Pair<'a> {
     /// The keys that earlier requests generated.
     pub(crate) known_keys: Option<&'a KeyMap>,
     pub(crate) time_tolerance: TimeTolerance,
+    /// The round whose two sides are compared, if any.
+    pub(crate) round: Option<&'a Round>,
     /// Whether the request ran alone.
     pub(crate) is_alone: bool,
     /// Whether the bodies of the two responses have the same bytes.
@@ -122,6 +125,7 @@ impl<'a> Pair<'a> {
             session,
             known_keys: None,
             time_tolerance: TimeTolerance::Nowhere,
+            round: None,
             is_alone: false,
             has_equal_body: false,
             has_html_body: false,
@@ -583,7 +587,9 @@ impl<'a> Pair<'a> {
             }
             (_, TimeTolerance::Nowhere) => false,
             (_, TimeTolerance::Within(span)) => {
-                is_near && span.covers_times(term.reference, term.actual)
+                is_near
+                    && span.covers_times(term.reference, term.actual)
+                    && !self.round.is_some_and(|round| round.is_constant_time(term.reference, span))
             }
             (_, TimeTolerance::Everywhere) => is_near,
         }

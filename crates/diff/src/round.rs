@@ -232,6 +232,7 @@ impl Round {
         let mut pair = Pair::new(scope, relation, &self.identifiers.messages);
         pair.time_tolerance = self.get_time_tolerance(self.virtual_duration);
         pair.is_alone = true;
+        pair.round = matches!(relation, Relation::Sides).then_some(self);
         pair.known_keys = matches!(relation, Relation::Sides).then_some(&self.identifiers.keys);
         pair
     }

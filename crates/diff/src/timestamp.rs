@@ -8,7 +8,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const UNIX_SECONDS_DIGIT_COUNT: usize = 10;
 const MINUTE: Duration = Duration::from_mins(1);
 const SECONDS_PER_DAY: i64 = 86_400;
-const MAX_UNIX_TIME_DISTANCE: i64 = 400 * SECONDS_PER_DAY;
+pub(crate) const MAX_UNIX_TIME_DISTANCE: i64 = 400 * SECONDS_PER_DAY;
 const MONTHS: [&[u8; 3]; 12] = [
     b"Jan", b"Feb", b"Mar", b"Apr", b"May", b"Jun", b"Jul", b"Aug", b"Sep", b"Oct", b"Nov", b"Dec",
 ];
@@ -105,6 +105,17 @@ fn parse_exact_unix_time(text: &str) -> Option<(Duration, Duration)> {
     let digits = rest.trim_end_matches(['0', '.']).bytes().filter(|&byte| byte != b'.');
     let (fraction, unit) = parse_fraction(digits);
     Some((Duration::from_secs(seconds.parse().ok()?) + fraction, unit))
+}
+
+/// Returns the Unix time of `text`, unless it is a time of day, and the value of its last digit. `text` must be a
+/// [`Time`], or one that [`parse_unix_time`] accepts.
+pub(crate) fn parse_seconds_and_unit(text: &str) -> Option<(Option<i64>, Duration)> {
+    match Time::parse(text) {
+        Some(time) => {
+            Some(((time.notation != Notation::TimeOfDay).then_some(time.seconds), time.unit))
+        }
+        None => parse_exact_unix_time(text).map(|(time, unit)| (Some(time.as_secs() as i64), unit)),
+    }
 }
 
 impl Time {

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use crate::support::*;
 
-/// Production has the control's value. The control has waited for 60 ms, and the candidate for 30 ms.
+/// Production has the control's value, except in the microseconds `234` of a reading. The control has waited for
+/// 60 ms, and the candidate for 30 ms.
 fn describe_times(control: &str, candidate: &str) -> String {
+    let production = control.replace("234+", "876+");
     let virtual_latencies = [60, 30].map(Duration::from_millis);
     let sides =
-        [control, control, candidate].map(|time| respond_ok(&format!(r#"{{"at":{time}}}"#)));
+        [&production, control, candidate].map(|time| respond_ok(&format!(r#"{{"at":{time}}}"#)));
     Session { virtual_latencies, ..Session::new() }.describe("POST /a", sides)
 }
 
@@ -67,5 +69,36 @@ fn a_time_in_a_row_is_exact_although_the_sides_take_a_random_path_in_different_r
             });
             assert_eq!(description == "match", is_match, "{description}");
         }
+    }
+}
+
+#[test]
+fn a_time_that_is_not_from_the_clock_has_no_tolerance() {
+    let id = CAPTURE_UNIX_MS * 1_000_000 + 77;
+    for (control, candidate) in [
+        (id.to_string(), (id - 77).to_string()),
+        (r#""2020-01-31T23:59:59Z""#.into(), r#""2020-02-01T00:00:00Z""#.into()),
+    ] {
+        assert_eq!(describe_times(&control, &candidate), "mismatch; body.at changed", "{control}");
+    }
+}
+
+#[test]
+fn equal_waits_explain_another_second_only_if_one_has_ended() {
+    for (capture_ms, is_different) in [(200, true), (990, false)] {
+        let mut session = Session {
+            virtual_latencies: [Duration::from_millis(30); 2],
+            capture_delay: Duration::from_millis(capture_ms),
+            ..Session::new()
+        };
+        let [earlier, later] = ["2027-01-31T23:59:59Z", "2027-02-01T00:00:00Z"];
+        let sides = [earlier, earlier, later]
+            .map(|time| respond_with_text("at", time).with_call("POST /tax", ""));
+        let mut production =
+            session.build_production(build_request("POST /a", ""), sides[0].clone());
+        production.calls[0].latency = Duration::from_millis(30);
+        let service = |execution: Execution| sides[execution.role as usize].clone();
+        let round = session.execute_round(&production, &service, Default::default());
+        assert_eq!(session.comparator.do_sides_differ(&round), is_different, "{capture_ms}");
     }
 }

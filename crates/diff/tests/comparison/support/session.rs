@@ -26,6 +26,8 @@ pub struct Session {
     pub has_slow_rounds: bool,
     /// The control's and the candidate's.
     pub virtual_latencies: [Duration; 2],
+    /// From [`CAPTURE_TIME`] to the timestamp of each capture.
+    pub capture_delay: Duration,
     pub seed: u64,
     pub counters: Counters,
 }
@@ -53,6 +55,7 @@ impl Session {
             caveats: Vec::new(),
             has_slow_rounds: false,
             virtual_latencies: Default::default(),
+            capture_delay: Duration::ZERO,
             seed: 0,
             counters: Counters::default(),
         }
@@ -89,7 +92,7 @@ impl Session {
         let kind =
             CaptureKind::Inbound { session: SessionId::default(), call_slot: Slot::default() };
         let header = RecordHeader {
-            timestamp: CAPTURE_TIME.parse().unwrap(),
+            timestamp: CAPTURE_TIME.parse::<Timestamp>().unwrap() + self.capture_delay,
             clock_error_us: 0,
             id: CaptureId::default(),
             slot: Slot::default(),
