@@ -40,6 +40,19 @@ pub(super) fn parse_quantities(deviation: &Deviation) -> Option<[f64; 2]> {
     Some([parse_quantity(&term.reference)?, parse_quantity(&term.actual)?])
 }
 
+/// Returns the seconds by which a duration that is rounded up can exceed the latency.
+fn compute_rounding_error(units_per_second: f64) -> f64 {
+    (0.5 / units_per_second).min(0.0005)
+}
+
+/// Whether a value of `deviation` is longer than its side took in `round` by the virtual clock.
+fn exceeds_virtual_latency(round: &Round, deviation: &Deviation, units_per_second: f64) -> bool {
+    let error = compute_rounding_error(units_per_second) + CLOCK_ERROR_SECONDS;
+    round.virtual_latencies.zip(parse_quantities(deviation)).is_some_and(|(latencies, values)| {
+        (0..2).any(|side| values[side] / units_per_second > latencies[side].as_secs_f64() + error)
+    })
+}
+
 /// Each sample has the control's and the candidate's value, and their latencies.
 fn follows_latency(
     samples: &[([f64; 2], [Duration; 2])],
@@ -54,8 +67,7 @@ fn follows_latency(
         })
     });
     let change = (control[0] - candidate[0]).abs();
-    // A duration that is rounded up can exceed the latency.
-    let rounding_error = (0.5 / units_per_second).min(0.0005);
+    let rounding_error = compute_rounding_error(units_per_second);
     let (rests, error) = ([control[1], candidate[1]], (control[1] - candidate[1]).abs());
     let is_main_part = rests.iter().all(|&rest| rest < change) && error < change / 2.0;
     let is_close = change >= MIN_CONSTANT_CHANGE_SECONDS && error < change * MAX_RELATIVE_ERROR;
@@ -114,9 +126,16 @@ impl Scope<'_> {
                             && follows_virtual_latency(found, it, units)
                     })
                 });
+                // A value that is not from the service's clock fits a small change of the real latencies by chance.
+                let has_other_source = self.settings.has_virtual_clock
+                    && differences
+                        .clone()
+                        .any(|(round, found)| exceeds_virtual_latency(round, found, units));
+                let min_real_change =
+                    if has_other_source { MIN_CONSTANT_CHANGE_SECONDS } else { min_change };
                 exact_rounds.count() >= MIN_EXACT_ROUND_COUNT
                     || ((is_random || !self.settings.has_virtual_clock)
-                        && follows_latency(&samples, units, min_change))
+                        && follows_latency(&samples, units, min_real_change))
             };
             if samples.len() >= MIN_ROUND_COUNT && UNITS_PER_SECOND.iter().any(is_duration) {
                 let mut profile = self.settings.profile.write();

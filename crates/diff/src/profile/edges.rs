@@ -23,7 +23,7 @@ struct Edge {
 impl Edge {
     fn has_padding(&self, min_difference_count: u32, min_character_count: u32) -> bool {
         let [control, candidate] = self.characters;
-        candidate == 1 << b'0'
+        candidate.is_power_of_two()
             && self.difference_count >= min_difference_count
             && control.count_ones() >= min_character_count
     }
@@ -54,7 +54,7 @@ impl Edges {
         }
     }
 
-    /// Whether the candidate always has `0` where the control draws a character.
+    /// Whether the candidate always has one character where the control draws a character.
     pub fn has_padding(&self) -> bool {
         self.edges
             .iter()

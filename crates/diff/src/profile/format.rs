@@ -11,6 +11,10 @@ const MAX_WORD_COUNT: usize = 4;
 const MIN_FIXED_LENGTH: usize = 16;
 /// A set counts as complete once there are this many samples for each of its values.
 const SAMPLES_PER_CHOICE: usize = 4;
+/// Numbers whose ratio stays below this in each request are that request's base value with a jitter.
+const MAX_JITTER_RATIO: f64 = 1.5;
+/// The candidate's number has another base value if its ratio to the control's is above this.
+const MAX_SIDE_RATIO: f64 = 3.0;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct ValueFormat {
@@ -24,6 +28,9 @@ pub(super) struct ValueFormat {
     prefix: String,
     /// The greatest distance between two values of one request, if all were numbers or times.
     max_distance: Option<f64>,
+    /// Whether all values of one request were numbers within [`MAX_JITTER_RATIO`]. Requests with a large base
+    /// value then set `max_distance`, which is too much for the others.
+    has_only_jitter: bool,
     /// The hashes of the first distinct values, one more than [`MAX_CHOICE_COUNT`] at most.
     values: Vec<u64>,
     sample_count: usize,
@@ -51,6 +58,12 @@ fn compute_distance(left: &str, right: &str) -> Option<f64> {
     }
 }
 
+/// Returns the greater of two positive numbers divided by the lesser.
+fn compute_ratio(left: &str, right: &str) -> Option<f64> {
+    let [left, right] = [left, right].map(|text| text.parse::<f64>().ok().filter(|&it| it > 0.0));
+    Some(left?.max(right?) / left?.min(right?))
+}
+
 impl ValueFormat {
     pub fn new(value: &str, is_whole: bool) -> Self {
         Self {
@@ -60,6 +73,7 @@ impl ValueFormat {
             character_classes: 0,
             prefix: value.into(),
             max_distance: Some(0.0),
+            has_only_jitter: true,
             values: Vec::new(),
             sample_count: 0,
         }
@@ -70,6 +84,7 @@ impl ValueFormat {
         let before = self.clone();
         let distances = self.max_distance.zip(compute_distance(left, right));
         self.max_distance = distances.map(|(known, distance)| known.max(distance));
+        self.has_only_jitter &= compute_ratio(left, right).is_some_and(|it| it <= MAX_JITTER_RATIO);
         for value in [left, right] {
             self.min_length = self.min_length.min(value.len());
             self.max_length = self.max_length.max(value.len());
@@ -137,7 +152,11 @@ impl ValueFormat {
             compute_distance(control, candidate)
                 .is_some_and(|distance| !is_random || distance <= max_distance)
         };
+        let has_other_base = is_random
+            && self.has_only_jitter
+            && compute_ratio(control, candidate).is_some_and(|it| it > MAX_SIDE_RATIO);
         control.len().abs_diff(candidate.len()) <= length_slack
+            && !has_other_base
             && classify_characters(candidate)
                 & !(self.character_classes | classify_characters(control))
                 == 0

@@ -32,6 +32,8 @@ const MAX_INPUT_ROUND_COUNT: usize = 32;
 const MAX_QUANTITY: f64 = 1e12;
 /// Two random values rarely have this many equal characters in a row.
 const MIN_SHARED_RUN_LENGTH: usize = 6;
+/// The digit of a UUID that says how the others were generated (RFC 9562, section 4.2).
+const UUID_VERSION_INDEX: usize = 14;
 /// A constant of this many bytes is found wherever it is in a term of at most `MAX_SEARCHED_LENGTH`.
 const RUN_LENGTH: usize = 4;
 const MAX_SEARCHED_LENGTH: usize = 256;
@@ -141,6 +143,11 @@ fn list_features(terms: &[ChangedTerm]) -> Vec<Feature<'_>> {
         if !is_atomic(&term.reference) {
             features.extend(list_changed_bytes(term).map(Feature::Byte));
             features.extend(list_own_runs(term));
+        } else if is_uuid(&term.reference) {
+            let version = list_changed_bytes(term).filter(|(index, origin, _)| {
+                origin.is_in_term && !origin.is_from_end && *index == UUID_VERSION_INDEX
+            });
+            features.extend(version.map(Feature::Byte));
         }
     }
     let surplus_words = surplus_counts.into_iter().filter(|(_, count)| *count != 0);

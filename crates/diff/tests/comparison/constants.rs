@@ -427,3 +427,51 @@ fn a_wrong_constant_between_parts_of_varying_length_is_found_without_sampling() 
         assert!(index < 50 || description != "match", "request {index}");
     }
 }
+
+#[test]
+fn a_random_number_is_no_duration_although_it_fits_the_latencies_in_nanoseconds() {
+    let verdicts = list_verdicts(4, |execution, _| {
+        let ttl_seconds = execution.select(3600, 1800) + execution.random.draw_below(100);
+        let mut behavior = respond_with_field("ttl_ms", ttl_seconds * 1000);
+        behavior.latency = Duration::from_micros(execution.select(4300, 2500));
+        behavior
+    });
+    assert_eq!(verdicts, ["mismatch"]);
+}
+
+#[test]
+fn the_jitter_of_a_large_number_does_not_excuse_a_wrong_small_one() {
+    for (candidate_base, expected) in [(600, "match"), (6000, "mismatch; body.ttl changed")] {
+        let mut session = Session::new();
+        for index in 0..12 {
+            let description = session.describe_service("POST /a", |execution| {
+                let base =
+                    if index % 2 == 0 { 864_000 } else { execution.select(600, candidate_base) };
+                respond_with_field("ttl", base + execution.random.draw_below(base / 5))
+            });
+            assert_eq!(description, if index % 2 == 0 { "match" } else { expected }, "{index}");
+        }
+    }
+}
+
+#[test]
+fn another_version_of_a_random_uuid_is_a_mismatch() {
+    let verdicts = list_verdicts(2, |execution, _| {
+        let mut id = execution.random.draw_uuid();
+        id.replace_range(14..15, execution.select("4", "1"));
+        respond_with_text("token", &id)
+    });
+    assert_eq!(verdicts, ["mismatch"]);
+}
+
+#[test]
+fn a_code_whose_first_digit_is_constant_is_found_in_a_short_run() {
+    let mut session = Session::new();
+    let mut descriptions = (0..12).map(|_| {
+        session.describe_service("POST /a", |execution| {
+            let code = 100_000 + execution.random.draw_below(execution.select(900_000, 100_000));
+            respond_with_text("pin", &code.to_string())
+        })
+    });
+    assert!(descriptions.any(|description| description == "mismatch; body.pin reused"));
+}
