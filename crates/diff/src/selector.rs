@@ -23,7 +23,8 @@ pub(crate) fn is_field_kept(
     }
     test_captured_field(production, channel, field, |direction, request, keys| {
         // No policy tokenizes this cookie attribute.
-        matches!(keys, ["cookie", _, "max-age"]) || masker.is_kept(direction, request, keys)
+        matches!(keys, ["cookie", _, "max-age"])
+            || (!keys.is_empty() && masker.is_kept(direction, request, keys))
     })
 }
 
@@ -88,7 +89,7 @@ fn test_captured_field(
     })
 }
 
-/// Returns the keys of the selector for `field` of a message whose body is `body_root`.
+/// Returns the keys of the selector for `field` of a message whose body is `body_root`, or none if it has no selector.
 fn list_selector_keys<'a>(
     field: &'a str,
     body_root: &'a str,
@@ -109,6 +110,8 @@ fn list_selector_keys<'a>(
             *root = body_root;
             match get_message_format(headers, body) {
                 Format::Html | Format::Text | Format::Binary => keys.truncate(1),
+                // No rule selects a part's headers, whose file name is always a token.
+                Format::Multipart if keys.len() == 3 && keys[2] == "headers" => keys.clear(),
                 Format::Multipart => drop(keys.pop_if(|part| *part == "content")),
                 _ => {}
             }

@@ -1,6 +1,7 @@
 //! What comparisons and reports need to know about a policy.
 
 use shadowtee_capture::Request;
+use shadowtee_grpc::MESSAGE_FIELD;
 
 use super::{
     ANY_TABLE, Action, Cursor, Direction, Level, Policy, Rule, RuleSet, Segment, is_match,
@@ -13,6 +14,12 @@ impl Policy {
         let root = self.create_cursor(self.find_route(direction, request));
         let leaf = keys.iter().copied().fold(root, Cursor::step);
         match keys {
+            ["header", MESSAGE_FIELD] if self.detect_call(request).is_some() => {
+                let parent = root.step("header");
+                let step =
+                    parent.ignore_wildcard_keep(MESSAGE_FIELD, parent.compute_step(MESSAGE_FIELD));
+                parent.apply_step(step).get_action() == Action::Keep
+            }
             ["header", name] if leaf.is_kept_by_shared_preset() => is_verbatim_header(name),
             _ => leaf.get_action() == Action::Keep,
         }
