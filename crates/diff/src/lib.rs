@@ -45,7 +45,8 @@ mod write;
 pub use body::{DecodeError, Format};
 pub use channel::{
     CALL_ENCODING, INVALID_SIGNATURE, OwnColumn, OwnRow, OwnRows, RowDifference,
-    UNACCEPTED_ENCODING, UNRETRYABLE_ERROR, format_table_name, get_idempotency_key,
+    UNACCEPTED_ENCODING, UNRETRYABLE_ERROR, VERIFIED_SIGNATURE, format_table_name,
+    get_idempotency_key,
 };
 pub use comparator::{Comparator, RunTraits};
 pub use decision::Repetition;

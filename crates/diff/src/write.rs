@@ -22,7 +22,7 @@ pub struct StoreWrite {
     /// The entry inside `target`. It is compared verbatim.
     pub key: Option<Bytes>,
     /// The order of writes counts if their source, target, key and this number are equal. It stands
-    /// for a partition or an email's recipients, and is not compared itself.
+    /// for a partition or an email's recipients, and is compared itself only between equal keys.
     pub order_group: u64,
     /// The other parts by name, such as `headers` and `value`. A write without any changed nothing,
     /// and is not compared.

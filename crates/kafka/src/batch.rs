@@ -37,7 +37,8 @@ pub(crate) fn decode_batch(
     let records = decompress_records(records, header.compression, initial_bytes)?;
     let mut reader = RecordReader { bytes: records, available_bytes: initial_bytes };
     reader.reserve_bytes(reader.bytes.len())?;
-    let messages = (0..header.record_count).map(|_| reader.read_message(template));
+    let messages =
+        (0..header.record_count).map(|_| reader.read_message(template, header.min_timestamp));
     let messages = messages.collect::<Result<_, _>>()?;
     if !reader.bytes.is_empty() {
         return Err(RequestError::Malformed);
@@ -90,13 +91,17 @@ impl RecordReader {
         Ok(self.read_length()?.map(|length| self.bytes.split_to(length)))
     }
 
-    fn read_message(&mut self, template: &Message) -> Result<Message, RequestError> {
+    fn read_message(
+        &mut self,
+        template: &Message,
+        base_timestamp_ms: i64,
+    ) -> Result<Message, RequestError> {
         self.reserve_bytes(ITEM_OVERHEAD_BYTES + template.topic.len())?;
         let length = self.read_length()?.ok_or(RequestError::Malformed)?;
         let following_length = self.bytes.len() - length;
-        // The attributes, the timestamp and the offset are not compared.
+        // The attributes and the offset are not compared.
         self.bytes.try_get_u8().or(Err(RequestError::Malformed))?;
-        self.read_integer()?;
+        let timestamp_ms = Some(base_timestamp_ms.saturating_add(self.read_integer()?));
         self.read_integer()?;
         let (key, value, mut headers) = (self.read_bytes()?, self.read_bytes()?, Vec::new());
         for _ in 0..self.read_length()?.ok_or(RequestError::Malformed)? {
@@ -107,6 +112,6 @@ impl RecordReader {
         if self.bytes.len() != following_length {
             return Err(RequestError::Malformed);
         }
-        Ok(Message { key, headers, value, ..template.clone() })
+        Ok(Message { timestamp_ms, key, headers, value, ..template.clone() })
     }
 }

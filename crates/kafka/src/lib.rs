@@ -31,6 +31,8 @@ pub struct Message {
     pub topic: String,
     /// The partition that the producer chose.
     pub partition: i32,
+    /// The producer's timestamp. A message of a legacy format has `None`.
+    pub timestamp_ms: Option<i64>,
     /// The key.
     pub key: Option<Bytes>,
     /// The headers in order. A name may repeat.

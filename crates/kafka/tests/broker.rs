@@ -122,6 +122,7 @@ fn every_codec_is_decoded_up_to_the_size_limit() {
         let expected = Message {
             topic: "orders".into(),
             partition: 0,
+            timestamp_ms: Some(0),
             key: Some("order-7310000".into()),
             headers: vec![("kind".into(), Some("paid".into()))],
             value: Some(value),

@@ -18,6 +18,9 @@ pub(crate) use self::html::{WHITESPACE_SUFFIX, format_selector, split_element};
 pub(crate) use self::json::{parse_json, parse_owned_json};
 use crate::value::{Member, Value};
 
+/// Ends the field that says that an XML body is not in the encoding which it declares.
+pub(crate) const MISDECLARED_ENCODING: &str = "(misdeclared encoding)";
+
 /// A body that is not valid in its format.
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
@@ -96,6 +99,32 @@ pub(crate) fn describe_byte_order_mark(headers: &Headers, body: &[u8]) -> Option
             Format::Xml | Format::Html | Format::EventStream
         );
     has_mark.then(|| ("body.(byte order mark)".into(), Value::Bool(true)))
+}
+
+/// Returns a member that stands for what decoding removes from a call's `body`, although its receiver may depend on
+/// that. Masking does not keep it, so only the sides are compared in it.
+pub(crate) fn describe_call_spelling(headers: &Headers, body: &[u8]) -> Option<Member<'static>> {
+    let to_text = || str::from_utf8(body).unwrap_or_default();
+    let name = match get_message_format(headers, body) {
+        Format::JsonLines if body.ends_with(b"\n") => format!("(last newline).{WHITESPACE_SUFFIX}"),
+        Format::Text if to_text().lines().any(|line| line.ends_with(' ')) => {
+            format!("(padding).{WHITESPACE_SUFFIX}")
+        }
+        Format::Xml if has_misdeclared_encoding(headers, to_text()) => MISDECLARED_ENCODING.into(),
+        _ => return None,
+    };
+    Some((format!("body.{name}").into(), Value::Bool(true)))
+}
+
+/// Whether the UTF-8 document `text` declares another encoding, which no `charset` in `headers` overrides (RFC 7303).
+fn has_misdeclared_encoding(headers: &Headers, text: &str) -> bool {
+    let content_type = String::from_utf8_lossy(headers.get("content-type").unwrap_or_default());
+    let declaration = text.strip_prefix("<?xml").and_then(|rest| rest.split_once("?>"));
+    let declaration = declaration.unwrap_or_default().0.to_ascii_lowercase().replace('-', "");
+    declaration.contains("encoding")
+        && !declaration.contains("utf8")
+        && !text.is_ascii()
+        && !content_type.to_ascii_lowercase().contains("charset=")
 }
 
 /// Whether the first delimiter of a multipart `body` has the boundary that `Content-Type` declares.

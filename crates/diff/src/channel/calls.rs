@@ -10,16 +10,17 @@ use shadowtee_capture::{Capture, Exchange, Failure, Outcome, Request, UNENDED_ST
 use shadowtee_verdict::{Channel, DifferenceKind};
 
 use super::credential::hash_signatures;
-use super::message::{are_headers_equal, build_headers, is_side_only_field};
+use super::message::{VERIFIED_SIGNATURE, are_headers_equal, build_headers, is_side_only_field};
 use crate::body::{
-    Format, decode, decode_message_body, describe_byte_order_mark, elide_json_bodies, parse_form,
+    Format, decode, decode_message_body, describe_byte_order_mark, describe_call_spelling,
+    elide_json_bodies, parse_form,
 };
 use crate::identifier::{FieldName, looks_random, renumber_calls};
 use crate::input::{CallAnswer, Effect, ObservedCall, is_safe_method};
-use crate::pair::{Pair, TimeTolerance};
+use crate::pair::{Pair, Relation, TimeTolerance};
 use crate::scope::{Scope, Settings};
 use crate::text::{Term, align_terms};
-use crate::value::Value;
+use crate::value::{Member, Value};
 use crate::walk::{Operand, Walker};
 
 /// Follows the template of a call that a stub or a context-free recording answered.
@@ -86,6 +87,8 @@ struct Call<'a> {
     tree: Value<'a>,
     /// The headers of each attempt, without the idempotency key.
     attempt_headers: Vec<Value<'a>>,
+    /// The value of [`VERIFIED_SIGNATURE`] in each attempt that has it.
+    verified_signatures: Vec<&'a [u8]>,
     /// Whether every attempt failed in a way that invites a retry.
     has_failed: bool,
     /// Whether the provider may have executed an attempt that failed.
@@ -131,6 +134,7 @@ fn build_tree_with_body<'a>(request: &'a Request, mut body: Value<'a>) -> Value<
         ("headers".into(), build_headers(Channel::Calls, &request.headers)),
     ];
     members.extend(describe_byte_order_mark(&request.headers, &request.body));
+    members.extend(describe_call_spelling(&request.headers, &request.body));
     Value::Object(members)
 }
 
@@ -149,14 +153,35 @@ impl<'a> Call<'a> {
             == (&other.request.target, &other.request.body, &other.attempt_headers[0])
     }
 
-    /// A recording does not show whether production's client ended its stream.
-    fn remove_unended_stream_header(&mut self) {
+    fn update_headers(&mut self, update: impl Fn(&mut Vec<Member<'a>>)) {
         let Value::Object(members) = &mut self.tree else { return };
         let headers = members.iter_mut().filter(|(name, _)| name == "headers");
         for headers in headers.map(|member| &mut member.1).chain(&mut self.attempt_headers) {
             if let Value::Object(fields) = headers {
-                fields.retain(|(name, _)| name != UNENDED_STREAM_HEADER);
+                update(fields);
             }
+        }
+    }
+
+    /// A recording does not show whether production's client ended its stream.
+    fn remove_unended_stream_header(&mut self) {
+        self.update_headers(|fields| fields.retain(|(name, _)| name != UNENDED_STREAM_HEADER));
+    }
+
+    /// Replaces each verified signature with the hash of its secret.
+    fn replace_verified_signatures(&mut self) {
+        for mark in std::mem::take(&mut self.verified_signatures) {
+            let mark = String::from_utf8_lossy(mark);
+            let Some((signature, hash)) = mark.split_once(' ') else { continue };
+            self.update_headers(|fields| {
+                for (_, value) in fields {
+                    if let Value::String(text) = value
+                        && text.contains(signature)
+                    {
+                        *text = text.replace(signature, &format!("(valid with key {hash})")).into();
+                    }
+                }
+            });
         }
     }
 
@@ -190,9 +215,11 @@ fn fold_retries<'a>(
         let original = original.filter(|call| {
             key.is_some() || (call.has_failed && (may_repeat || !call.is_uncertain))
         });
+        let signature = request.headers.get(VERIFIED_SIGNATURE);
         match original {
             Some(call) => {
                 call.attempt_headers.push(build_attempt_headers(request));
+                call.verified_signatures.extend(signature);
                 call.has_failed &= has_failed;
                 call.is_uncertain |= is_uncertain;
             }
@@ -205,6 +232,7 @@ fn fold_retries<'a>(
                     request,
                     tree,
                     attempt_headers,
+                    verified_signatures: Vec::from_iter(signature),
                     has_failed,
                     is_uncertain,
                 });
@@ -283,7 +311,7 @@ impl Pair<'_> {
             sides
         };
         // Production has no such calls.
-        let [[expected_shared, actual_shared], [expected_stubbed, actual_stubbed]] =
+        let [[mut expected_shared, mut actual_shared], [mut expected_stubbed, mut actual_stubbed]] =
             match reference.effects {
                 Some(_) => [CallAnswer::Shared, CallAnswer::StubbedWrite].map(fold_shared),
                 None => Default::default(),
@@ -294,9 +322,14 @@ impl Pair<'_> {
         if !has_shared_calls && self.are_calls_equal(reference, actual) {
             return;
         }
-        let [expected_calls, mut actual_calls] = [reference, actual].map(Calls::fold);
+        let [mut expected_calls, mut actual_calls] = [reference, actual].map(Calls::fold);
         if reference.effects.is_none() {
             actual_calls.iter_mut().for_each(Call::remove_unended_stream_header);
+        }
+        if matches!(self.relation, Relation::Sides) {
+            replace_verified_signatures(&mut expected_calls, &mut actual_calls);
+            replace_verified_signatures(&mut expected_stubbed, &mut actual_stubbed);
+            replace_verified_signatures(&mut expected_shared, &mut actual_shared);
         }
         let [expected_refusals, actual_refusals] = [reference, actual].map(Calls::list_refusals);
         // A signature can cover the time.
@@ -332,6 +365,13 @@ impl Pair<'_> {
                     && self.is_equal_modulo_identifiers(&left.body, &right.body)
                     && are_headers_equal(self, &left.headers, &right.headers)
             })
+    }
+}
+
+/// Where the control's signature is verified, the candidate's must be valid for its own bytes, and need not be equal.
+fn replace_verified_signatures<'a>(control: &mut [Call<'a>], candidate: &mut [Call<'a>]) {
+    if control.iter().any(|call| !call.verified_signatures.is_empty()) {
+        control.iter_mut().chain(candidate).for_each(Call::replace_verified_signatures);
     }
 }
 

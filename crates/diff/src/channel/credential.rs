@@ -16,15 +16,34 @@ use crate::value::Value;
 const SIGNING_SCHEME_PARTS: [&str; 7] = ["aws", "mac", "negotiate", "ntlm", "sha", "sig", "rsa"];
 /// So does a credential with a parameter whose name contains one of these.
 const SIGNATURE_PARAMETER_PARTS: [&str; 5] = ["digest", "hash", "mac", "response", "sig"];
-/// The claims that tell one issue of a token from the next (RFC 7519, section 4.1).
-const ISSUE_CLAIMS: [&str; 4] = ["exp", "iat", "jti", "nbf"];
+/// A token's lifetime is rounded to a multiple of this, since `exp` and `iat` may be two readings of the clock.
+const LIFETIME_UNIT_SECONDS: f64 = 5.0;
+
+/// Hashes the `value` of the claim `name`. A side may have issued and cached its token at any time, so of the claims
+/// that tell one issue from the next (RFC 7519, section 4.1), only a time's magnitude and the lifetime count.
+fn hash_claim(name: &str, value: &Value, issue_time: Option<f64>) -> u64 {
+    match (name, parse_number(value), issue_time) {
+        ("jti", ..) => 0,
+        ("exp", Some(time), Some(issue_time)) => {
+            ((time - issue_time) / LIFETIME_UNIT_SECONDS).round().to_bits()
+        }
+        ("exp" | "iat" | "nbf", Some(time), _) => time.log10().floor().to_bits(),
+        _ => value.compute_hash(),
+    }
+}
+
+fn parse_number(value: &Value) -> Option<f64> {
+    value.as_text()?.parse().ok()
+}
 
 fn hash_claims(credential: &str) -> Option<BTreeMap<String, u64>> {
     let token = &credential[find_jwts(credential).next()?];
     let text = decode_jwt_claims(token.as_bytes())?;
     let Value::Object(claims) = decode(Format::Json, &text).ok()? else { return None };
-    let claims = claims.iter().filter(|(name, _)| !ISSUE_CLAIMS.contains(&&**name));
-    let hashes = claims.map(|(name, value)| (format!(".{name}"), value.compute_hash()));
+    let issue_time = claims.iter().find(|it| it.0 == "iat").and_then(|it| parse_number(&it.1));
+    let hashes = claims
+        .iter()
+        .map(|(name, value)| (format!(".{name}"), hash_claim(name, value, issue_time)));
     Some(hashes.chain(hash_key_parameters(token).unwrap_or_default()).collect())
 }
 

@@ -8,6 +8,7 @@ use shadowtee_capture::{
 use shadowtee_verdict::Channel;
 
 use super::credential::hash_credential;
+use crate::body::MISDECLARED_ENCODING;
 use crate::pair::Pair;
 use crate::value::{Member, Value};
 
@@ -30,6 +31,9 @@ pub const UNACCEPTED_ENCODING: &str = "unaccepted-content-encoding";
 pub const CALL_ENCODING: &str = "decoded-content-encoding";
 /// The header by which the caller marks a side's call whose signature no secret of that side verifies.
 pub const INVALID_SIGNATURE: &str = "invalid-signature";
+/// The header in which the caller gives the signature of a side's call that a secret of that side verifies, then a
+/// space and a hash of the secret.
+pub const VERIFIED_SIGNATURE: &str = "x-shadowtee-verified-signature";
 /// The header by which the caller marks a side's gRPC status `unavailable` that followed its headers.
 pub const UNRETRYABLE_ERROR: &str = "unretryable-error";
 
@@ -41,7 +45,7 @@ pub(crate) fn is_side_only_field(field: &str) -> bool {
         || is_unaccepted_encoding(field)
 }
 
-/// Whether `field` is a header with which a side's call or gRPC response is marked, and which the candidate may lack.
+/// Whether `field` is one with which a side's call or gRPC response is marked, and which the candidate may lack.
 pub(crate) fn is_call_marker(field: &str) -> bool {
     [
         UNEXPIRED_TIMEOUT_HEADER,
@@ -49,6 +53,7 @@ pub(crate) fn is_call_marker(field: &str) -> bool {
         UNRETRYABLE_ERROR,
         CALL_ENCODING,
         INVALID_SIGNATURE,
+        MISDECLARED_ENCODING,
     ]
     .iter()
     .any(|it| field.ends_with(it))
@@ -130,7 +135,10 @@ fn is_credential(channel: Channel, name: &str) -> bool {
 }
 
 fn list_compared_fields(headers: &Headers) -> impl Iterator<Item = (&str, &[u8])> {
-    headers.iter().filter(|(name, _)| !is_incidental(name))
+    // These wildcards mean the same as no header (RFC 9110, section 12.5).
+    let is_default =
+        |field: (&str, &[u8])| matches!(field, ("accept", b"*/*") | ("accept-language", b"*"));
+    headers.iter().filter(move |&field| !is_incidental(field.0) && !is_default(field))
 }
 
 /// Whether the compared fields are in the same order, and equal modulo the identifiers of `pair`.

@@ -13,7 +13,9 @@ pub use self::calls::get_idempotency_key;
 pub(crate) use self::calls::{
     Calls, SHARED_CALL_SUFFIX, build_tree as build_call_tree, format_label, list_changed_terms,
 };
-pub use self::message::{CALL_ENCODING, INVALID_SIGNATURE, UNACCEPTED_ENCODING, UNRETRYABLE_ERROR};
+pub use self::message::{
+    CALL_ENCODING, INVALID_SIGNATURE, UNACCEPTED_ENCODING, UNRETRYABLE_ERROR, VERIFIED_SIGNATURE,
+};
 pub(crate) use self::message::{
     is_call_marker, is_request_count, is_side_only_field, is_unaccepted_encoding,
 };

@@ -106,6 +106,18 @@ impl Pair<'_> {
             let mut latest_indexes = HashMap::default();
             for (left, right, label) in pairs {
                 let (write, other) = (&*writes[0][left], &*writes[1][right]);
+                // Different keys may have any partitions, and so may messages without one.
+                if write.key.is_some()
+                    && write.key == other.key
+                    && write.order_group != other.order_group
+                {
+                    let [expected, actual] = [write, other].map(|it| {
+                        Some(Operand::Owned(Value::Number(it.order_group.to_string().into())))
+                    });
+                    walker.descend(&[label, " partition"], |walker| {
+                        walker.add(DifferenceKind::Changed, expected, actual);
+                    });
+                }
                 let entry =
                     [write, other].map(|it| (&it.source, &it.target, &it.key, it.order_group));
                 let latest = latest_indexes.entry(entry).or_insert((right, left));

@@ -172,6 +172,9 @@ fn the_credential_of_a_call_is_the_controls_and_is_not_shown() {
         format!("Bearer {}", parts.join("."))
     };
     let token = build_token(r#"{"sub":"tenant-a","iat":1}"#);
+    let build_times = |iat: u64, exp: u64| build_token(&format!(r#"{{"iat":{iat},"exp":{exp}}}"#));
+    let now = CAPTURE_UNIX_MS / 1000;
+    let timed_token = build_times(now, now + 300);
     let signature = "AWS4-HMAC-SHA256 Credential=tenant-a/20270107/s3, Signature=0a";
     for (name, control, candidate, is_match) in [
         ("x-api-key", "tenant-a", "tenant-a", true),
@@ -182,6 +185,10 @@ fn the_credential_of_a_call_is_the_controls_and_is_not_shown() {
         ("authorization", &token, &build_token(r#"{"iat":2,"sub":"tenant-a"}"#), true),
         ("authorization.sub", &token, &build_token(r#"{"sub":"tenant-b","iat":1}"#), false),
         ("authorization", &token, &build_token(r#"{"iat":1}"#), false),
+        ("authorization", &timed_token, &build_times(now - 90, now + 211), true),
+        ("authorization.exp", &timed_token, &build_times(now, 300), false),
+        ("authorization.iat", &timed_token, &build_times(now * 1000, now * 1000 + 300), false),
+        ("authorization", &timed_token, &build_token(&format!(r#"{{"iat":{now}}}"#)), false),
         ("authorization", "AccessKey tenant-a", "AccessKey None", false),
         (
             "authorization.key",
@@ -358,4 +365,65 @@ fn a_randomized_signature_of_a_call_is_noise() {
         respond_ok("{}").with_call("POST /a", "").with_call_header("authorization", &value)
     });
     assert_eq!(description, "match");
+}
+
+#[test]
+fn a_wildcard_in_accept_equals_no_header() {
+    let call = || respond_ok("{}").with_call("POST /a", "");
+    for (accept, expected) in
+        [("*/*", "match"), ("text/csv", "mismatch; POST pay.test/a headers.accept missing")]
+    {
+        let control = call().with_call_header("accept", accept);
+        assert_eq!(
+            Session::new().describe("POST /a", [control.clone(), control, call()]),
+            expected
+        );
+    }
+}
+
+#[test]
+fn a_signature_must_be_valid_for_its_own_bytes() {
+    let send_event = |body, signature, key: Option<&str>| {
+        let side =
+            respond_ok("{}").with_call("POST /a", body).with_call_header("x-signature", signature);
+        key.iter().fold(side, |side, key| {
+            side.with_call_header(shadowtee_diff::VERIFIED_SIGNATURE, &format!("{signature} {key}"))
+        })
+    };
+    let mismatch = "mismatch; POST pay.test/a headers.x-signature changed";
+    for (signature, key, expected) in
+        [("c2d3", Some("01"), "match"), ("a0b1", None, mismatch), ("c2d3", Some("02"), mismatch)]
+    {
+        let sides = [
+            send_event(r#"{"a": 1}"#, "a0b1", None),
+            send_event(r#"{"a": 1}"#, "a0b1", Some("01")),
+            send_event(r#"{"a":1}"#, signature, key),
+        ];
+        assert_eq!(Session::new().describe("POST /a", sides), expected, "{key:?}");
+    }
+}
+
+#[test]
+fn the_spelling_of_a_call_counts_where_its_receiver_depends_on_it() {
+    let build_xml =
+        |encoding, text| format!(r#"<?xml version="1.0" encoding="{encoding}"?><a>{text}</a>"#);
+    let [utf8, latin1] =
+        ["UTF-8", "ISO-8859-1"].map(|it| [build_xml(it, "Tea"), build_xml(it, "Café")]);
+    for (media_type, control, candidate, difference) in [
+        ("application/x-ndjson", "1\n", "1", Some("(last newline).(whitespace) missing")),
+        ("text/plain", "a  \n", "a\n", Some("(padding).(whitespace) missing")),
+        ("application/xml", &utf8[1], &latin1[1], Some("(misdeclared encoding) extra")),
+        ("application/xml", &latin1[1], &utf8[1], None),
+        ("application/xml", &utf8[0], &latin1[0], None),
+        ("application/xml; charset=utf-8", &utf8[1], &latin1[1], None),
+    ] {
+        let sides = [control, control, candidate].map(|body| {
+            let mut side = respond_ok("{}").with_call("POST /a", body);
+            side.calls[0].0.headers = [("content-type", media_type)].into_iter().collect();
+            side
+        });
+        let expected =
+            difference.map_or("match".into(), |it| format!("mismatch; POST pay.test/a body.{it}"));
+        assert_eq!(Session::new().describe("POST /a", sides), expected);
+    }
 }

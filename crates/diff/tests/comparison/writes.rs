@@ -305,3 +305,15 @@ fn the_ids_of_a_stream_entry_may_differ_by_the_error_of_the_servers_clocks() {
         assert_eq!(verdict == "match", is_equal, "{control} and {candidate}: {verdict}");
     }
 }
+
+#[test]
+fn the_partition_of_a_message_counts_if_it_has_a_key() {
+    for (has_key, expected) in
+        [(true, "mismatch; bus produce orders partition changed"), (false, "match")]
+    {
+        let mut control = build_message("orders", "7", "paid");
+        control.key.take_if(|_| !has_key);
+        let candidate = StoreWrite { order_group: 3, ..control.clone() };
+        assert_eq!(describe_writes("", &[control], &[candidate]), expected);
+    }
+}

@@ -3,6 +3,7 @@
 //! Masking erases every signature, and the worker rewrites identifiers. The new signatures come
 //! from secrets that exist only in this partition and its sandboxes. See `docs/credentials.md`.
 
+mod body_signature;
 mod hmac;
 mod jwt;
 mod refusal;
@@ -20,9 +21,16 @@ pub use self::jwt::KeyGenerationError;
 pub(crate) use self::jwt::restore_expired_tokens;
 pub(crate) use self::refusal::{AssumedSignature, SignatureChoice};
 use self::secrets::KnownSecrets;
-pub(crate) use self::sigv4::mark_invalid_signature;
 
 const SECRET_BYTES: usize = 32;
+
+/// Marks whether a variable of `service` verifies the signatures of `call`, which must be as it was sent.
+pub(crate) fn mark_signatures(call: &mut Request, service: &ServiceConfig) {
+    let list_secrets =
+        || service.iter_environments().flat_map(|it| it.values()).map(String::as_str);
+    sigv4::mark_invalid_signature(call, list_secrets());
+    body_signature::mark_verified_signature(call, list_secrets());
+}
 
 /// When a message was captured, and what the service's clock shows when it is replayed.
 #[derive(Clone, Copy)]

@@ -5,17 +5,18 @@
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use ring::{digest, hmac};
 use shadowtee_capture::{BAGGAGE_HEADER, Request};
-use shadowtee_config::ServiceConfig;
 use shadowtee_diff::INVALID_SIGNATURE;
 
 const ALGORITHM: &str = "AWS4-HMAC-SHA256";
 const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 const RESERVED_IN_PATH: &AsciiSet = &RESERVED.remove(b'/');
 
-/// Marks `call`, which must be as it was sent, if it has a signature that no variable of `service` verifies.
+/// Marks `call`, which must be as it was sent, if it has a signature that none of `secrets` verifies.
 /// Only a mark that the control's call lacks is a difference.
-pub(crate) fn mark_invalid_signature(call: &mut Request, service: &ServiceConfig) {
-    let secrets = service.iter_environments().flat_map(|it| it.values()).map(String::as_str);
+pub(super) fn mark_invalid_signature<'a>(
+    call: &mut Request,
+    secrets: impl Iterator<Item = &'a str>,
+) {
     if verify_signature(call, secrets) == Some(false) {
         call.headers.push(INVALID_SIGNATURE, b"true");
     }

@@ -3,7 +3,10 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use mailparse::{DispositionType, MailHeader, MailParseError, ParsedMail};
+use mailparse::{
+    DispositionType, MailAddrList, MailHeader, MailParseError, ParsedMail, addrparse,
+    addrparse_header,
+};
 use shadowtee_diff::{StoreWrite, WriteValue};
 use shadowtee_interceptor::Email;
 use xxhash_rust::xxh3::xxh3_64;
@@ -21,6 +24,7 @@ const SKIPPED_HEADERS: [&str; 8] = [
 ];
 /// Headers whose parsed content is compared, as `structure` and as a part's `parameters`.
 const PARSED_HEADERS: [&str; 2] = ["content-disposition", "content-type"];
+const ADDRESS_HEADERS: [&str; 6] = ["bcc", "cc", "from", "reply-to", "sender", "to"];
 /// Each line can be a header or a part, so this bounds the memory of a parsed message.
 const MAX_LINE_COUNT: usize = 500_000;
 
@@ -30,11 +34,25 @@ fn build_text(text: impl Into<String>) -> WriteValue {
     WriteValue::Verbatim(Bytes::from(text.into()))
 }
 
+/// Whether `header` has addresses only inside encoded words, where they are text (RFC 2047, section 5).
+fn has_encoded_address(header: &MailHeader) -> bool {
+    let count_addresses = |list: Result<MailAddrList, _>| list.map_or(0, |it| it.count_addrs());
+    count_addresses(addrparse_header(header))
+        < count_addresses(addrparse(&header.get_value())).min(1)
+}
+
 fn build_headers(headers: &[MailHeader]) -> WriteValue {
     let names = headers.iter().map(|header| (header.get_key().to_ascii_lowercase(), header));
     let compared = names
         .filter(|(name, _)| !SKIPPED_HEADERS.iter().chain(&PARSED_HEADERS).any(|it| it == name));
-    let values = compared.map(|(name, header)| (name, build_text(header.get_value().trim())));
+    let values = compared.map(|(name, header)| {
+        let value = header.get_value();
+        let mark = match ADDRESS_HEADERS.contains(&&*name) && has_encoded_address(header) {
+            true => " (no address outside the encoded words)",
+            false => "",
+        };
+        (name, build_text([value.trim(), mark].concat()))
+    });
     WriteValue::Headers(values.collect())
 }
 
@@ -161,6 +179,15 @@ mod tests {
         assert_ne!(decode_attachment("; charset=utf-8", "Café"), expected);
         assert_ne!(decode_attachment("", "\u{feff}Café"), expected);
         assert_eq!(decode_attachment("", "Tea"), decode_attachment("; charset=utf-8", "Tea"));
+    }
+
+    #[test]
+    fn an_address_inside_an_encoded_word_is_no_address() {
+        let decode_sender =
+            |value| decode_message(format!("From: {value}\r\n\r\n").as_bytes()).unwrap();
+        let expected = decode_sender("=?utf-8?q?Caf=C3=A9?= <a@a.test>");
+        assert_eq!(decode_sender("=?UTF-8?B?Q2Fmw6k=?= <a@a.test>"), expected);
+        assert_ne!(decode_sender("=?utf-8?q?Caf=C3=A9_=3Ca=40a=2Etest=3E?="), expected);
     }
 
     #[test]

@@ -1,11 +1,15 @@
 //! Presents a Kafka message as a store write.
 
+use std::ops::Range;
+
 use bytes::{Buf, Bytes};
 use shadowtee_diff::{StoreWrite, WriteValue};
 use shadowtee_kafka::Message;
 
 /// The header names by which CloudEvents and Spring declare a value's media type.
 const CONTENT_TYPE_HEADERS: [&str; 2] = ["content-type", "contentType"];
+/// The years 1973 to 5138. A present time in seconds or microseconds is outside this range.
+const PLAUSIBLE_TIMESTAMPS_MS: Range<i64> = 100_000_000_000..100_000_000_000_000;
 
 /// Removes the prefix of Confluent's serializers from `value`, and returns it as `ID` or `ID/0`. It is
 /// a zero byte and a schema's ID, and for a Protocol Buffers schema's first message another zero byte.
@@ -19,13 +23,17 @@ fn take_schema_prefix(value: &mut Bytes) -> Option<String> {
 }
 
 pub(super) fn build_write(cluster: &str, message: Message) -> StoreWrite {
-    let Message { topic, partition, key, headers, value } = message;
+    let Message { topic, partition, timestamp_ms, key, headers, value } = message;
     let content_type = headers.iter().find_map(|(name, value)| {
         let is_content_type =
             CONTENT_TYPE_HEADERS.iter().any(|known| name.eq_ignore_ascii_case(known));
         Some(String::from_utf8_lossy(value.as_ref().filter(|_| is_content_type)?).into_owned())
     });
     let mut parts = Vec::new();
+    // A negative timestamp leaves it to the broker.
+    if timestamp_ms.is_some_and(|it| it >= 0 && !PLAUSIBLE_TIMESTAMPS_MS.contains(&it)) {
+        parts.push(("timestamp".into(), Bytes::from("not in milliseconds").into()));
+    }
     let value = value.map_or(WriteValue::Null, |mut bytes| {
         let schema = take_schema_prefix(&mut bytes);
         // The decoder still recognizes the other formats that have this prefix.

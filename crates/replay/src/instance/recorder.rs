@@ -28,7 +28,7 @@ use super::messages::build_write;
 use crate::answer_delays::{AnswerDelay, ROUNDING_MARGIN, get_stall_duration};
 use crate::content_coding::decode_call_body;
 use crate::context::RunContext;
-use crate::credentials::mark_invalid_signature;
+use crate::credentials::mark_signatures;
 use crate::recordings::{RecordingSearch, UncorrelatedRecordings};
 use crate::routes::{hash_value, list_targets};
 use crate::rpc::{CallResponder, mark_unexpired_deadline};
@@ -533,7 +533,7 @@ impl EffectRecorder {
                 }
             }
             InterceptorEvent::Stubbed { mut request, context } => {
-                mark_invalid_signature(&mut request, &self.context.get_service(self.side).config);
+                mark_signatures(&mut request, &self.context.get_service(self.side).config);
                 decode_call_body(&mut request);
                 let answer = match is_safe_method(&request.method) {
                     true => CallAnswer::Shared,
@@ -550,7 +550,7 @@ impl EffectRecorder {
     }
 
     fn answer_call(&self, state: &mut RecorderState, mut call: PendingCall) {
-        mark_invalid_signature(&mut call.request, &self.context.get_service(self.side).config);
+        mark_signatures(&mut call.request, &self.context.get_service(self.side).config);
         // An open call uses up no recording and is no effect, because the whole call follows.
         let (context, is_open) = (call.context, call.is_open);
         let Some((mut request, responder)) =

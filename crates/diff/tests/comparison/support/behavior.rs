@@ -11,7 +11,7 @@ use shadowtee_diff::{CallAnswer, Effect, Observation, ObservedCall, StoreWrite};
 pub struct Behavior {
     pub outcome: Outcome,
     /// Each call, and the status that production got for it.
-    pub(super) calls: Vec<(Request, u16)>,
+    pub calls: Vec<(Request, u16)>,
     refusals: Vec<String>,
     pub rows: Vec<RowChange>,
     pub writes: Vec<StoreWrite>,
