@@ -75,7 +75,15 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | RACE-1, in part | The race check samples pairs in one partition. On a route with under 243 pairs, a race without a timer, call, statement or Redis write in its window must occur in a fifth of simultaneous overlaps. |  |
 | RACE-2 | A failover or a partition's division loses the pending race checks, so a race passes the gate on a route without two further requests ([the options](race-check.md#pending-checks-at-a-failover)). | `failover/failover_loses_race_check.py` |
 | M10, in part | A choice that is fixed for less than about a fifth of the requests can be missed. That share is estimated from the threshold, not measured. Requests before a finding stay matches. |  |
-| VALUE-2, in part | A code from too few values that is not padded with zeros shows only after 22 repeats. |  |
+| VALUE-2, in part | A code from too few values without a constant first or last character shows only after 22 repeats. |  |
+| MUTANT-8, in part | A field has one greatest distance for all requests. The bound on the ratio finds only a factor above 3, where the control stays within 1.5. |  |
+| MUTANT-9, in part | A recent constant time in seconds keeps its tolerance if a half second ends during the wait, if the waits differ, or if production's capture lacks it. |  |
+| MUTANT-1, in part | Only an HMAC of `BODY` or `TIME.BODY` with a key from `environment` is verified. |  |
+| MUTANT-2, in part | A constant `jti` matches. Without `iat`, only the digits of `exp` are counted. |  |
+| MUTANT-13, in part | A producer's `acks`, login and use of transactions are not compared. |  |
+| MUTANT-4 | Calls are compared without their order and their times. No recording says which calls depend on each other. | `comparison/call_sequence_matches.py` |
+| MUTANT-6 | The race check holds Redis writes only once, at the lock's `SET`, so a read and a write after an early unlock never overlap. | `concurrency/broken_redis_lock_passes_gate.py` |
+| MUTANT-11 | No metric of the gate counts a side's open database connections. | `database/connection_leak_passes_gate.py` |
 | REVIEW-12 = M9 = VALUE-1, in part | A wrong constant between random parts of varying length can match once the field's noise is known. | `a_wrong_constant_between_parts_of_varying_length_is_found_without_sampling` |
 | DURATION-1, in part | A constant whose change is at least 10 ms in some unit, and fits the sides' latencies (the virtual ones, unless `virtual_clock = false`), is taken as a duration (`diff/src/profile/duration.rs`). |  |
 | ROUTE-6, in part | A password hash is verified only for bcrypt, Argon2, Django's and Werkzeug's formats, without a pepper, and if the policy redacts the password. |  |
