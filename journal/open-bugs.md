@@ -146,7 +146,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | DEFERRED-1 | If another session's late row changes what an `INSERT` writes to an added column, the session's requests that ran meanwhile have seen the first execution's values. That route's writes wait from then on. The session continues before its verdict's check of shared rows, and its later requests are not executed again ([the design](waits.md)). |  |
 | PROMISE-1, in part | Two partitions' updates of one added column can lose one of them, if the new value depends on the old one and is no integer counter. Later reads are then false mismatches. Read from the code: `check_further_rows` cannot replace an update's difference. |  |
 | LOAD-8, in part | A session with a request whose compressed differences exceed 32 MiB is `state` after it has moved. Such differences are not logged. | `the_limit_applies_to_the_compressed_size_and_spares_the_shared_differences` shows the limit |
-| LIMIT-7, in part | A session is `state` after a patch of 128 MiB, a large object above 16 MiB, or a `TRUNCATE` of more than 16 MiB of rows that the change log does not have for both sides. Nothing bounds the memory of all sessions' patches together. |  |
+| LIMIT-7, in part | A session is `state` after a patch of 128 MiB, a large object above 16 MiB, or a `TRUNCATE` of more than 16 MiB of rows that the change log does not have for both sides. Without a change log, nothing bounds the memory of all sessions' patches together. |  |
 | LIMIT-9 | An intact session that begins within `idle_timeout` after a purged range is dropped as `overlay_lost`. Nothing shows that it had no earlier request. |  |
 | SQL-18, in part | In an `SQL_ASCII` database, a session's patch has escaped text in place of bytes that are not UTF-8. The worker escapes the bytes that a branch reports. |  |
 | REPEAT-1, in part | Once a repeated session has needed the rows of its requests older than 15 s, because the service remembers their keys, the partition's repeated sessions have an append to a text twice, and a row that only the candidate inserts. `undo_writes_of_production` (`replay/src/engine/request/references.rs`) takes back only inserts and numbers. |  |
@@ -220,18 +220,16 @@ An empty cell means that no test shows what is open. Most causes were read from 
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| LOAD-4, in part | A Redis queue that another service consumes makes a worker's memory grow, to 1.1 GiB within 6,000 requests. Sessions' versions are bounded, but by an estimate and for each partition. What holds the rest is not measured. | `load/redis_queue_exhausts_worker_memory.py` |
-| LOAD-13 | A candidate's large responses can exhaust a worker's memory while spare pairs start: 3 GiB in 20 s with responses of 20 MB. `Job::estimate_size` (`replay/src/partition/dispatch.rs`) counts only production's capture. | `load/large_candidate_responses_exhaust_memory.py` |
-| LOAD-6 | One row with 4,000 updates/s slows replay to a fifth of real time, also if no request reads it. Each update in `Applier::apply_batch` (`state/src/shared/applier.rs`) visits all retained versions ([a design](execution-cost.md)). | `load/hot_row_stalls_live_run.py` |
+| LOAD-4, in part | A Redis queue that another service consumes grows in the shadow, and each write reads and restores the whole key. Memory is bounded, but only 28,401 of 60,000 requests were compared before `max_lag` ([the measurements](memory-bounds.md)). |  |
+| BOUND-5 | Responses with thousands of differently named random fields stall their partition for minutes. A round's deviations are lists that are searched for each field ([an attempt](bugs/bound-5-many-random-fields.md)). | `load/many_random_fields_stall_partition.py` |
+| LOAD-6, in part | One row with 4,000 updates/s of an indexed column slows replay to about a tenth of real time. Inferred: each update's check for uniqueness visits all retained versions ([the design](hot-rows.md)). | `load/hot_indexed_row_stalls_live_run.py` |
 | LIMIT-11 | A stalled change log stops verdicts for `max_lag`, 10 minutes by default, and sessions are then shed. A request waits for its state. |  |
-| FAULT-17, in part | If a second log node restarts while the first is down, workers at the end of a change log wait for the first. A restarted replica counts as caught up only once it has listed both peers' files. |  |
 | SQL-9, in part | On a private database of PostgreSQL 13 or older, an endless statement outlives its service. Those releases lack `client_connection_check_interval`. |  |
-| GATEWAY-5, in part | Once clients have connected, `up` does not retry a failed first snapshot. Run `shadowtee run start`. `up` only reports the problem, and keeps the proxies running. |  |
 | EMPTY-1, in part | If production drops a table that `empty_tables` names, a reload of the follower or a copy fails until the setting is corrected. |  |
 | OPERATOR-14, in part | A worker with an old masking key keeps getting partitions, which fail. `status` names the error. |  |
 | FLEET-4 | A run with a database does not scale to 96 partitions: the fleet's checkout reached 2,950 verdicts/s on 24 workers. Partitions of a live run are never merged, and those of a saved range are never divided. Verdicts wait for the slowest partition, and each partition reads every commit's attachments ([the measurements](where-time-goes-fleet.md)). |  |
 | HELD-1, unverified | One of three replays of the example checkout once committed nothing for 10 s. Its likely cause, a long session that the cost gate repeated, is bounded now, but the stall was never reproduced. An increase of CPU time that needs over 256 earlier requests in memory is no longer confirmed. |  |
-| CORE-3, in part | With `tier_after` below `idle_timeout`, only the object store knows whether a session is new, so a live run waits while it is down. | `log/store_outage_stalls_live_run.py` |
+| CORE-3, in part | With `tier_after` below `idle_timeout`, a live run waits while the object store is down if a session continues from a tiered span, or the leader has restarted since. The objects' key buckets are kept only in memory. |  |
 | APPS-1, in part | Celery's heartbeat no longer stalls a run. But it, or another periodic write of the worker, can land in a request on one side or with another load average. That made 2 of 368 pretix requests `not_reproduced`, which fails its own gate. |  |
 | APPS-2, in part | A repeated session uses each earlier request's first view, not its accepted one. If a service has cached a wrong key from that, each attempt of a later search can restart a pair. `rule_out_stale_session` works on Vendure, but has no test. |  |
 | APPS-3, unverified | Vendure finishes 441 requests, at 0.9 to 2.5 verdicts/s on four shared cores. The run with 3,000 requests that did not finish has not been repeated. A first mismatch still delays all later verdicts while its pairs start. |  |
@@ -239,7 +237,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | B8 | Under overload, a backlog is `late` and large exchanges drop singly, which cuts sessions. A healed outage shed 1,757 copies in one of three runs. |  |
 | H3, in part | A shard is no longer handed to a leader that trails. That this caused the fleet's `late` captures is unconfirmed, but the one run since then had none. |  |
 | H4 | With 300 agents and 16 shards on 8 contended cores, leaders change continually. |  |
-| H6, in part | `report` and `ledger` need every shard. Dictionaries no longer need shard 0. | `log/ledger_needs_every_shard.py` |
+| H6, in part | `report` and `ledger --json` need every shard, since partial totals would pass for whole ones. |  |
 | H8 | A rebooted replica waits for all other voters, and without VMClock so do two that restart together. The shard then stops while one is down. That is deliberate. | `a_rebooted_replica_needs_only_a_quorum` |
 | B13 | In the last run of the fleet, appends resumed after 2.3 s on the median gateway (target 2) and 21 s on the slowest. At a load average above 200 a failover took 17 s (target 15). |  |
 | FLEET-1, in part | A slow worker delays a run with a database. A move stalled such a run for over a minute, so none is made. The final rules for other runs have not run on a fleet. |  |
@@ -294,7 +292,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 **The branch engine**
 
 - The noise profile is kept for each worker process and run, and is not stored.
-- No budget limits the memory of spare pairs, and each executor loads a whole copy of Redis.
+- A partition allows five pairs whatever their memory, for each generation in use, and each executor loads a whole copy of Redis.
+- A request does not wait for a stalled partition that has a table's first shared row. [Other limits](limits.md) can change an answer too, by the code.
 - The serving pair waits for up to a fifth of its time for a blocked session, to keep the captures' order.
 - With several serving pairs, sessions are not executed in the order of their captures, which matters for memory that they share.
 - A partition's first two requests that update a kept column with a number derived from a masked value are `state`.
@@ -317,7 +316,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 - A branch has no HOT updates, so an update that keeps a deferred unique key can wait where the heap does not (`FUZZER_SEED=5 FUZZER_ROUND_COUNT=400` on PostgreSQL 15). The cause is inferred.
 - An update in a branch copies unchanged TOAST values, which is slow for large ones.
 - `Summary::unchanged_states` ignores rows that exist only in other states.
-- A worker gets `SIGBUS` if its data disk is full when it first touches a page of a state server's shared memory, which is a sparse file.
+- A worker that starts late in a generation first applies the whole change log, which took 25 s for 3 million rows ([the options](memory-bounds.md#a-worker-that-starts-late-in-a-generation)).
 - An idle executor whose state falls behind the horizon gets SQL errors until its next reset.
 - A private database ignores production's generated keys, has no early view, and reports no reads. Each replacement applies the change log from the generation on.
 - A value that a service's start has updated is replaced again if production returns it to its old value.
@@ -332,7 +331,7 @@ Testers (models) saw these once or read them from the code. No script reproduces
 - An old disk, a lagging replica and a slow one may together seal a change log short. `ImageCache` keeps the path of a lost disk.
 - Reads by a Relay ID or a UUID's prefix were inconclusive. A wrong fee for a randomly chosen zone matched 14 of 14 times.
 - A migration from `timestamp` to `timestamptz` makes each write of a fixed time a mismatch. A reserved key can overflow a candidate's `varchar(12)`.
-- A restarted worker applies the change log from its generation on, which took 25 s after 3 million rows. A session that was shed appears to resume after a failover, without its dropped requests.
+- A session that was shed appears to resume after a failover, without its dropped requests.
 - A service with KafkaJS 2.2.4, which has a permanent timer of 1 ms, made no progress for 136 s.
 - A name has other tokens in NFD than in NFC. Some IPv6 tokens have a leading zero, which `inet` removes.
 - A controller that fails during `run stop` may skip the last flush of effects.
