@@ -24,16 +24,16 @@ impl ExecutionReads {
     }
 }
 
-/// Whether a side of `round`, which had `cost`, may have sent another statement than one insert for each transaction.
+/// Whether a side of `round`, which had `cost`, has scanned a row, or may have sent another statement than one insert
+/// for each transaction.
 pub(super) fn may_read_rows(round: &Round, cost: &RequestCost) -> bool {
-    let statements = cost.metrics.iter().find(|it| it.0 == CostMetric::Statements);
-    statements.is_none_or(|(_, statements)| {
-        round.list_observations().zip(statements.totals).any(|(side, statement_count)| {
-            let transactions = side.effects.iter().filter(|effect| !effect.as_rows().is_empty());
-            statement_count != transactions.count() as u64
-                || side.list_rows().any(|row| row.operation != RowOperation::Insert)
-        })
-    })
+    let get_totals = |metric| Some(cost.metrics.iter().find(|it| it.0 == metric)?.1.totals);
+    let transaction_counts = [&round.candidate, &round.control]
+        .map(|side| side.effects.iter().filter(|it| !it.as_rows().is_empty()).count() as u64);
+    let mut rows = round.list_observations().flat_map(|side| side.list_rows());
+    get_totals(CostMetric::RowsRead) != Some([0, 0])
+        || get_totals(CostMetric::Statements) != Some(transaction_counts)
+        || rows.any(|row| row.operation != RowOperation::Insert)
 }
 
 impl Execution {
