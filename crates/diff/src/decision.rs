@@ -44,8 +44,6 @@ pub struct Repetition {
     pub is_measurement: bool,
     /// That measurement confirms a difference of the candidate which every round with production's result has.
     pub is_confirmation: bool,
-    /// Effects are awaited for all of `call_window`.
-    pub needs_full_wait: bool,
     /// The clock does not stand still.
     pub needs_running_clock: bool,
 }
@@ -179,24 +177,21 @@ fn decide_from_rounds(results: &[RoundResult], conditions: Conditions) -> Decisi
         true => MAX_ROUND_COUNT,
         false => MAX_CONFIRMATION_ROUND_COUNT,
     };
-    let repeat_after = |warm_round_count: usize, is_measurement: bool, needs_full_wait| {
+    let repeat_after = |warm_round_count: usize, is_measurement: bool| {
         if results.len() >= max_round_count {
             return Decision::Inconsistent(last_index);
         }
         Decision::Repeat(Repetition {
             needs_new_processes: is_measurement && results.len() >= warm_round_count,
             is_measurement,
-            needs_full_wait,
             ..Default::default()
         })
     };
-    let repeat = |is_measurement, needs_full_wait| {
-        repeat_after(WARM_ROUND_COUNT, is_measurement, needs_full_wait)
-    };
+    let repeat = |is_measurement| repeat_after(WARM_ROUND_COUNT, is_measurement);
     if results.iter().all(|result| result.input_id == results[0].input_id)
         && results.iter().any(|result| result.may_be_coincidence(profile, route))
     {
-        return repeat(false, false);
+        return repeat(false);
     }
     let is_unstable = |deviation: &Deviation| profile.is_unstable(route, &deviation.field);
     let is_ever_reproduced = results.iter().any(RoundResult::is_reproduced);
@@ -261,9 +256,6 @@ fn decide_from_rounds(results: &[RoundResult], conditions: Conditions) -> Decisi
             && !is_timeout
             && !is_reused
             && rounds().filter(|round| round.has_new_processes).count() < min_process_count;
-        let needs_full_wait = !is_known
-            && regressions.iter().any(|found| may_be_late(found))
-            && !rounds().any(|round| round.has_full_wait);
         // A service may fail only because no time passes, as when it divides by a duration.
         // Where each pass has new processes, a frozen one must first rule out their memory as the cause.
         if !is_known
@@ -277,17 +269,13 @@ fn decide_from_rounds(results: &[RoundResult], conditions: Conditions) -> Decisi
                 ..Default::default()
             });
         }
-        if indexes.len() < min_round_count || needs_new_processes || needs_full_wait {
+        if indexes.len() < min_round_count || needs_new_processes {
             // The rounds that need no restart come first, since they are far cheaper.
             let warm_round_count = match is_path_random {
                 true => min_round_count - min_process_count,
                 false => WARM_ROUND_COUNT,
             };
-            let mut decision = repeat_after(
-                warm_round_count,
-                needs_new_processes,
-                needs_full_wait && indexes.len() > 1,
-            );
+            let mut decision = repeat_after(warm_round_count, needs_new_processes);
             if let Decision::Repeat(repetition) = &mut decision {
                 repetition.is_confirmation = needs_new_processes && is_ever_reproduced;
             }
@@ -305,7 +293,7 @@ fn decide_from_rounds(results: &[RoundResult], conditions: Conditions) -> Decisi
         return Decision::Uncheckable(last_index);
     }
     if results.iter().any(|result| result.reference.iter().any(is_unstable)) {
-        return repeat(false, false);
+        return repeat(false);
     }
     if is_ever_reproduced && conditions.can_blame {
         // A control that takes several paths needs new processes to show that they are a random choice.
@@ -317,16 +305,13 @@ fn decide_from_rounds(results: &[RoundResult], conditions: Conditions) -> Decisi
             false => MAX_INCONSISTENT_ROUND_COUNT,
         };
         return match results.len() < max_round_count {
-            true => repeat(true, false),
+            true => repeat(true),
             false => Decision::Inconsistent(last_index),
         };
     }
     let new_process_count = results.iter().filter(|result| result.has_new_processes).count();
     if conditions.is_measuring && new_process_count < MEASUREMENT_PROCESS_COUNT {
-        let is_wait_due = last.reference.iter().any(may_be_late)
-            && results.len() > 1
-            && !results.iter().any(|result| result.has_full_wait);
-        return repeat(true, is_wait_due);
+        return repeat(true);
     }
     // Whatever has made the control vary there may also give production's value.
     let is_chance = |found: &Deviation| {
@@ -337,12 +322,12 @@ fn decide_from_rounds(results: &[RoundResult], conditions: Conditions) -> Decisi
         && !last.reference.is_empty()
         && last.reference.iter().all(is_chance)
     {
-        return repeat(false, false);
+        return repeat(false);
     }
     // A value outside its field's format may only extend that format.
     let is_noisy = |found: &Deviation| profile.get_variation(route, &found.field).is_some();
     if results.len() < WARM_ROUND_COUNT && last.reference.iter().any(is_noisy) {
-        return repeat(false, false);
+        return repeat(false);
     }
     Decision::Unreproduced(last_index)
 }
@@ -420,16 +405,6 @@ fn is_reused_in_all<'a>(
             let found = round.candidate.iter().find(|found| found.is_at(deviation));
             control_values.insert(found.map(|found| &found.reference))
         })
-}
-
-/// Whether `deviation` may only mean that an effect had not happened yet.
-fn may_be_late(deviation: &Deviation) -> bool {
-    deviation.channel != Channel::Response
-        && matches!(
-            deviation.kind,
-            DifferenceKind::Missing | DifferenceKind::Extra | DifferenceKind::Repeated
-        )
-        || !deviation.channel.is_captured()
 }
 
 /// Whether `deviations` include a path that the control takes in only some of its executions.

@@ -57,8 +57,6 @@ pub struct Round {
     pub virtual_latencies: Option<[Duration; 2]>,
     /// How far the virtual time of either side advanced until its last effect. `None` if real time passed.
     pub virtual_duration: Option<Duration>,
-    /// Whether effects were awaited for all of `call_window`.
-    pub has_full_wait: bool,
     /// Whether the clock ran from the start.
     pub has_running_clock: bool,
 }
@@ -134,7 +132,6 @@ pub(crate) struct RoundResult {
     pub(crate) needs_second_draw: bool,
     pub(crate) input_id: u64,
     pub(crate) has_new_processes: bool,
-    pub(crate) has_full_wait: bool,
     pub(crate) has_running_clock: bool,
     pub(crate) notes: Notes,
 }
@@ -393,7 +390,6 @@ impl Round {
                 || !(scope.settings.has_database || scope.settings.has_message_sink),
             input_id: self.input_id,
             has_new_processes: self.has_new_processes,
-            has_full_wait: self.has_full_wait,
             has_running_clock: self.has_running_clock,
             notes: scope.notes.take(),
         }

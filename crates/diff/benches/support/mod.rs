@@ -97,7 +97,6 @@ impl Benchmark {
             is_clock_exact: true,
             virtual_latencies: None,
             virtual_duration: None,
-            has_full_wait: true,
         }
     }
 

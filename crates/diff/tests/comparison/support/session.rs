@@ -172,7 +172,6 @@ impl Session {
             is_clock_exact: !is_slow && control_latency == candidate_latency,
             virtual_latencies: Some(self.virtual_latencies).filter(|_| !is_slow),
             virtual_duration: Some(control_latency.max(candidate_latency)).filter(|_| !is_slow),
-            has_full_wait: repetition.needs_full_wait,
             has_running_clock: repetition.needs_running_clock,
         }
     }
