@@ -300,7 +300,11 @@ fn decide_from_rounds(results: &[RoundResult], conditions: Conditions) -> Decisi
         let mut deviations = results.iter().flat_map(|result| &result.candidate);
         let has_other_paths = results.iter().any(|result| !result.is_reproduced())
             || deviations.any(|found| last.candidate.iter().any(|it| it.is_reverse_of(found)));
-        let max_round_count = match has_other_paths {
+        // Nor do a few rounds show all values of a random field.
+        let is_random = |found: &Deviation| {
+            profile.get_variation(route, &found.field) == Some(Variation::Random)
+        };
+        let max_round_count = match has_other_paths || last.candidate.iter().all(is_random) {
             true => MAX_ROUND_COUNT / 2,
             false => MAX_INCONSISTENT_ROUND_COUNT,
         };

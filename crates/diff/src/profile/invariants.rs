@@ -400,6 +400,7 @@ impl Scope<'_> {
             let length = result.candidate.len() - std::mem::take(&mut result.restored_count);
             result.candidate.truncate(length);
         }
+        self.accept_drawn_elements(rounds, results);
         let profile = self.profile();
         // A round in which the control varies toward the candidate's value clears the others.
         let is_cleared = |found: &&Deviation| {

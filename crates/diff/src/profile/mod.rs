@@ -10,6 +10,7 @@ mod format;
 mod invariants;
 mod noise;
 mod reuse;
+mod samples;
 
 use std::sync::Arc;
 

@@ -117,7 +117,7 @@ impl Scope<'_> {
             let has_further_term = !deviation.channel.is_captured()
                 && deviation.terms.len() > field.max_term_counts[inputs as usize];
             let has_surplus_element = !surplus_elements.is_empty()
-                && inputs == Inputs::Different
+                && !field.formats.iter().any(|format| format.is_choice())
                 && (deviation.terms.iter().filter_map(|it| hash_element(deviation, &it.reference)))
                     .any(|hash| surplus_elements.contains(&hash));
             if deviation.terms.is_empty() || is_exact || has_further_term || has_surplus_element {
@@ -234,7 +234,8 @@ impl Scope<'_> {
         let is_near = self.compare_times(&term.actual, &term.reference);
         let checks_distance =
             is_random && (is_near != Some(true) || Time::parse(&term.reference).is_none());
-        !term.has_other_counterpart
+        // The first values of a choice can have been taken for identifiers.
+        (!term.has_other_counterpart || field.formats.iter().any(|format| format.is_choice()))
             && (is_random || is_near != Some(false))
             && field.formats.iter().any(|format| {
                 (has_varied || format.is_choice())

@@ -305,3 +305,47 @@ fn a_random_sample_of_rows_is_no_mismatch() {
     }
     assert_eq!(failures, [""; 0]);
 }
+
+/// Returns how often each verdict occurs for a list of one constant row and `length` of `row_count` random ones.
+/// `change_ids` gets the candidate's.
+fn count_sample_verdicts(
+    (row_count, length): (usize, usize),
+    change_ids: impl Fn(&mut Vec<usize>),
+) -> std::collections::BTreeMap<String, usize> {
+    let cuisines = ["japanese", "lebanese", "american", "vietnamese", "caribbean", "ethiopian"];
+    let mut counts = std::collections::BTreeMap::new();
+    for seed in 0..60 {
+        let mut session = Session { seed, ..Session::new() };
+        for _ in 0..6 {
+            let description = session.describe_service("GET /a", |execution| {
+                let mut ids = Vec::from_iter(100..100 + row_count);
+                ids.sort_by_cached_key(|&id| execution.random.fork(id as u64).0);
+                ids.truncate(length);
+                ids.insert(0, 100 + row_count);
+                if execution.role == Role::Candidate {
+                    change_ids(&mut ids);
+                }
+                let format_item =
+                    |id: &usize| format!(r#"{{"id":{id},"cuisine":"{}"}}"#, cuisines[id % 6]);
+                let items = Vec::from_iter(ids.iter().map(format_item));
+                respond_with_field("items", format!("[{}]", items.join(",")))
+            });
+            *counts.entry(description.split(';').next().unwrap().into()).or_default() += 1;
+        }
+    }
+    counts
+}
+
+#[test]
+fn a_random_sample_of_rows_matches_unless_its_constant_row_is_replaced() {
+    for size in [(200, 3), (12, 4)] {
+        let counts = count_sample_verdicts(size, |_| {});
+        // The sides can draw the same rows in another order, which is `not_reproduced`.
+        assert!(counts["match"] >= 359 && !counts.contains_key("mismatch"), "{size:?}: {counts:?}");
+        let counts = count_sample_verdicts(size, |ids| ids[0] = ids[1] ^ 1);
+        assert!(
+            !counts.contains_key("match") && counts.contains_key("mismatch"),
+            "{size:?}: {counts:?}"
+        );
+    }
+}
