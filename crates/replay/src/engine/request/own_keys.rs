@@ -12,7 +12,10 @@ use crate::ReplayError;
 use crate::engine::keys::KeyActivity;
 use crate::engine::pair::Execution;
 
-fn list_writes(effects: &[Effect]) -> impl Iterator<Item = &StoreWrite> {
+/// A choice between two values is constant in each of this many tests once in 32,768 times.
+const MAX_DRAW_TEST_COUNT: usize = 3;
+
+pub(super) fn list_writes(effects: &[Effect]) -> impl Iterator<Item = &StoreWrite> {
     effects.iter().filter_map(Effect::as_write)
 }
 
@@ -41,14 +44,20 @@ impl RequestReplay<'_> {
         let baseline = self.execute_on_keys(view, &keys).await?;
         let baseline_fields = self.list_side_differences(&baseline);
         let suspects = &fields - &baseline_fields;
-        if suspects.is_empty()
-            || !baseline_fields.is_subset(&fields)
-            || self.find_drawn_fields(view, execution, suspects.clone(), false).await? != suspects
-        {
+        if suspects.is_empty() || !baseline_fields.is_subset(&fields) {
             return Ok(None);
         }
-        self.keys = keys;
-        Ok(Some(baseline))
+        for _ in 0..MAX_DRAW_TEST_COUNT {
+            if self.find_drawn_fields(view, execution, suspects.clone(), false).await? != suspects {
+                break;
+            }
+            // A difference that a repeated session merely lacks, as that of a delayed write, follows from no draw.
+            if suspects.iter().all(|field| self.get_draw_dependence(field) == Some(true)) {
+                self.keys = keys;
+                return Ok(Some(baseline));
+            }
+        }
+        Ok(None)
     }
 
     /// Learns which of the fields in which `best` differs from production change with the session's draws. Those are
