@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use shadowtee_capture::RowChange;
 use shadowtee_verdict::{
-    Comparison, DifferenceKind, Disposition, InconclusiveReason, Suspect, VerdictKind,
+    Comparison, DifferenceKind, Disposition, InconclusiveReason, RarePath, Suspect, VerdictKind,
 };
 
 pub use self::path_samples::PathSamples;
@@ -67,6 +67,8 @@ pub struct Reexecution {
     replaced_executions: Vec<ReplacedExecution>,
     replaced_results: Vec<RoundResult>,
     recorded_cause: Option<InconclusiveReason>,
+    /// The rare paths that the control has taken in further executions.
+    control_paths: Vec<RarePath>,
     /// Whether production has a value too that the first round took for a random one of the control.
     has_production_draw: bool,
     /// Whether the last round was to have new processes.
@@ -98,6 +100,7 @@ impl Reexecution {
             replaced_executions: Vec::new(),
             replaced_results: Vec::new(),
             recorded_cause: None,
+            control_paths: Vec::new(),
             has_production_draw: false,
             has_requested_processes: false,
             is_measuring: false,

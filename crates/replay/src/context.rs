@@ -27,7 +27,7 @@ use tokio::sync::Notify;
 
 use crate::cleared_booleans::ClearedBooleans;
 use crate::credentials::{ReplayTime, TokenSigner};
-use crate::engine::PartitionDifferences;
+use crate::engine::{PartitionDifferences, PendingInvalidations};
 use crate::execution_memory::ExecutionMemory;
 use crate::intake::RecordedRequest;
 use crate::measurements::Measurements;
@@ -49,6 +49,7 @@ pub(crate) struct RunContext {
     /// The slots of its partition, if it has one.
     pub slots: Cell<Option<shadowtee_capture::SlotRange>>,
     pub differences: RefCell<PartitionDifferences>,
+    pub invalidations: PendingInvalidations,
     pub execution_memory: ExecutionMemory,
     pub masker: Masker,
     pub comparator: Comparator,
@@ -149,6 +150,7 @@ impl RunContext {
             name: name.into(),
             slots: Cell::default(),
             differences: RefCell::default(),
+            invalidations: PendingInvalidations::default(),
             execution_memory: ExecutionMemory::default(),
             decoder: RefCell::new(host.log.create_decoder()?),
             declared_hosts: DeclaredHosts::new(&masker, &run.spec.egress),

@@ -133,10 +133,26 @@ pub(crate) struct RouteHistory {
     pub row_checks: Backoff,
     /// Repeating a session for new draws, because the control differs from production on its session's Redis keys.
     pub draw_checks: Backoff,
+    /// Waiting for other partitions' writes that overlap a read of an outdated Redis key.
+    pub overlap_checks: Backoff,
     /// Whether the control has reproduced it on production's values, and not on those that the control had drawn.
     pub reads_drawn_values: bool,
     /// For each field in which the sides have differed, whether that came from the values that they had drawn.
     pub draw_dependences: HashMap<String, bool>,
+    /// Hashes of the candidate's rare paths that the control has had further executions to take.
+    sampled_paths: Vec<u64>,
+}
+
+impl RouteHistory {
+    const MAX_SAMPLED_PATH_COUNT: usize = 8;
+
+    /// Returns whether the control is to get further executions for the rare paths with the hash `kind`.
+    pub fn add_sampled_path(&mut self, kind: u64) -> bool {
+        let is_new = self.sampled_paths.len() < Self::MAX_SAMPLED_PATH_COUNT
+            && !self.sampled_paths.contains(&kind);
+        self.sampled_paths.extend(is_new.then_some(kind));
+        is_new
+    }
 }
 
 #[derive(Debug, Default)]

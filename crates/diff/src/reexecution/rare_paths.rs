@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use shadowtee_verdict::{RarePath, Side};
+use shadowtee_verdict::{Channel, RarePath, Side};
 
 use super::Reexecution;
 use crate::clearing::{Clearance, list_clearances, may_be_rare_path};
@@ -11,6 +11,41 @@ use crate::decision::Decision;
 use crate::round::RoundResult;
 
 impl Reexecution {
+    /// Returns the field of each rare effect of the candidate that leaves the request unexplained, with its path as the
+    /// control would have it. It is empty if anything else does too, or if the control is known to take those paths.
+    pub fn list_unsampled_paths(&self, comparator: &Comparator) -> Vec<(String, RarePath)> {
+        if !matches!(self.decision, Decision::Unexplained(_)) {
+            return Vec::new();
+        }
+        self.use_conditions(&self.create_scope(comparator), |conditions| {
+            let clearances = list_clearances(&self.results, conditions);
+            let paths = clearances.filter(|it| it.3.is_none()).map(|(_, result, found, _)| {
+                let is_unsampled = may_be_rare_path(result, found, &self.results, conditions)
+                    && !conditions.profile.has_other_side(&self.route, found, Side::Candidate);
+                is_unsampled.then_some(found)
+            });
+            let deviations = paths.collect::<Option<Vec<_>>>().unwrap_or_default();
+            let has_effect =
+                deviations.iter().any(|it| it.is_structural() && it.channel != Channel::Response);
+            let paths = deviations.into_iter().filter(|_| has_effect).map(|found| {
+                (
+                    found.field.clone(),
+                    RarePath { side: Side::Control, ..found.to_rare_path(Side::Candidate) },
+                )
+            });
+            Vec::from_iter(BTreeSet::from_iter(paths))
+        })
+    }
+
+    /// Counts `paths`, which the control has taken in an execution that is none of the rounds, and decides again.
+    pub fn add_control_paths(&mut self, comparator: &Comparator, paths: Vec<RarePath>) {
+        let mut profile = comparator.settings.profile.write();
+        paths.iter().for_each(|path| profile.count_rare_path(&self.route, path));
+        drop(profile);
+        self.control_paths.extend(paths);
+        self.update_decision(comparator);
+    }
+
     /// Adds the request's rare paths to the profile. Returns them, and whether they alone leave it unexplained.
     pub(super) fn record_rare_paths(&self, comparator: &Comparator) -> (Vec<RarePath>, bool) {
         let has_difference =
@@ -46,6 +81,7 @@ impl Reexecution {
         });
         let mut profile = comparator.settings.profile.write();
         paths.iter().for_each(|path| profile.count_rare_path(&self.route, path));
+        paths.extend(self.control_paths.iter().cloned());
         (Vec::from_iter(paths), has_only_rare_paths)
     }
 }

@@ -77,6 +77,8 @@ pub(crate) struct SessionMemory {
     pub(super) signatures: HashMap<CaptureId, SignatureChoice>,
     /// Whether its sides have differed after one waited for a part of an answer that is not recorded.
     pub(super) has_incomplete_recording: bool,
+    /// Whether its sides have skipped one of production's writes, because a call's recording was dropped.
+    pub(super) has_skipped_write: bool,
     /// Whether a repetition has omitted writes of its old requests, which production's rows have.
     pub(super) has_omitted_writes: bool,
     /// Like [`super::Engine::keeps_repeated_writes`], during the attempt that decides that.
@@ -144,6 +146,7 @@ impl SessionMemory {
             sequence_offset,
             signatures,
             has_incomplete_recording,
+            has_skipped_write: self.has_skipped_write,
             keeps_repeated_writes: self.keeps_repeated_writes,
             ..Self::default()
         }

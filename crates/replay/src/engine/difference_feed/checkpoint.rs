@@ -12,6 +12,7 @@ use super::compaction::compact_attachment;
 use crate::ReplayError;
 use crate::context::RunContext;
 use crate::engine::differences::Attachment;
+use crate::engine::invalidations::INVALIDATIONS_ID;
 use crate::engine::production::RETENTION;
 use crate::history::MAX_LATENCY;
 
@@ -116,7 +117,7 @@ pub(crate) async fn write_checkpoints(
         for (_, bytes) in page
             .attachments
             .into_iter()
-            .filter(|it| ![CHECKPOINT_ID, CaptureId::default()].contains(&it.0))
+            .filter(|it| ![CHECKPOINT_ID, INVALIDATIONS_ID, CaptureId::default()].contains(&it.0))
         {
             let mut attachment = Attachment::decode(&context, bytes);
             let differences = attachment.differences.drain(..);

@@ -47,6 +47,8 @@ type SideVersions = [HashMap<StoreKey, Rc<Version>>; 2];
 /// What one execution has left in a key.
 pub(super) struct Version {
     order: VersionOrder,
+    /// When production received that request.
+    request_start: Timestamp,
     state: KeyState,
     late_writes: Vec<LateWrite>,
     /// Whether a timer that the request had set caused the first of them, so that its delay is no poller's phase.
@@ -146,6 +148,10 @@ impl KeyActivity {
         let changes = self.changes.iter().filter(|(index, change)| is_selected(*index, change));
         let single_timer_delay = self.single_timer_delay;
         Self { changes: changes.cloned().collect(), single_timer_delay, ..Self::default() }
+    }
+
+    pub fn list_changes(&self) -> impl Iterator<Item = (StoreKey, &KeyChange)> {
+        self.changes.iter().map(|(index, change)| ((*index, change.key.clone()), change))
     }
 
     pub fn has_changes(&self) -> bool {
@@ -428,6 +434,7 @@ impl KeyView {
                 let sequence = self.log.next_sequence.replace(self.log.next_sequence.get() + 1);
                 let version = Rc::new(Version {
                     order: (time, sequence),
+                    request_start: self.time,
                     state: new_state.clone(),
                     late_writes: late_writes.clone(),
                     has_exact_delay: activity.has_exact_delay(late_writes),

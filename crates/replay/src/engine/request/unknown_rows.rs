@@ -11,7 +11,7 @@ use foldhash::HashSet;
 use shadowtee_capture::{
     ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema, Timestamp,
 };
-use shadowtee_diff::Reexecution;
+use shadowtee_diff::{OTHER_PATH_DISTANCE, Reexecution, is_safe_method};
 use shadowtee_state::{Assignment, PatchOperation, State};
 use shadowtee_verdict::{InconclusiveReason, Side};
 use tokio::time::{Instant, sleep};
@@ -91,6 +91,20 @@ impl Engine {
 }
 
 impl RequestReplay<'_> {
+    /// Whether the candidate has not executed one of the session's writes. `discontinuity` is the session's.
+    pub(super) fn has_gap(&self, discontinuity: Option<InconclusiveReason>) -> bool {
+        discontinuity == Some(InconclusiveReason::SessionGap)
+            || self.session.borrow().has_skipped_write
+    }
+
+    /// Records whether the sides have skipped production's write in `best`, because a call's recording was dropped.
+    pub(super) fn record_skipped_write(&self, best: &Outcome) {
+        let round = &best.execution.round;
+        self.session.borrow_mut().has_skipped_write |= best.distance >= OTHER_PATH_DISTANCE
+            && !is_safe_method(&round.production.capture.exchange.request.method)
+            && round.has_unrecorded_call();
+    }
+
     /// Lists the keys of the rows of `table` that the request mentions.
     fn list_mentioned_keys(&self, table: &TableSchema) -> Vec<Vec<ColumnValue>> {
         let [key] = Vec::from_iter(table.columns.iter().filter(|it| it.is_key))[..] else {
@@ -220,7 +234,9 @@ impl RequestReplay<'_> {
                     .iter_mut()
                     .zip(updates.unwrap_or_default())
                     .for_each(|(all, updates)| all.extend(updates));
-            } else if has_gap && !production.read_history(|history| history.is_logged(table))
+            } else if has_gap
+                && (engine.shared_rows.borrow().has_table(id)
+                    || !production.read_history(|history| history.is_logged(table)))
                 || engine.may_lack_rows(table)
                     && own_patch.iter().all(|operation| identify_table(operation.table()) != id)
                     && execution
