@@ -11,4 +11,4 @@
 **Tests.** `protocols/bullmq_delayed_job_fails_own_version.py`.
 
 **Second fix.** One job in 20 was `not_reproduced` in one run, because the IDs of a stream entry differed by 1 ms. Valkey adds real time to a cached reading of the clock, and the tolerance of [CLIENT-12](client-12-stream-id.md) began only with the session's next request.
-IDs within 2 ms are now equal in store writes (`the_ids_of_a_stream_entry_may_differ_by_the_error_of_the_servers_clocks`). The failure of the script did not recur before or after that.
+The IDs of an added entry are now equal within 2 ms (`the_ids_of_a_stream_entry_may_differ_by_the_error_of_the_servers_clocks`). The failure of the script did not recur before or after that.

@@ -1,7 +1,7 @@
 """LIMIT-5: `GETDEL` or `GETEX` in place of a write that depends on a read is a mismatch if the key is absent.
 
 Trigger:  production deletes or renews a key only if `GET` has found it. No request finds its key. v2 uses
-          `GETDEL` and `GETEX`, and adds a `PFCOUNT`, which rewrites its key's cached cardinality.
+          `GETDEL` and `GETEX`.
 Expected: those routes match. The routes where v2 has a similar regression are mismatches.
 Actual:   every request is a mismatch.
 Cause:    a command that finds nothing is a write, and the conditional one is never sent.
@@ -20,11 +20,6 @@ def delete_if_found(key):
     return cache.get(key) and cache.delete(key)
 
 
-def count_visitor(key, visitor, reads_count):
-    cache.pfadd(key, visitor)
-    return reads_count and cache.pfcount(key)
-
-
 # Production's function and v2's, and the expected verdict.
 ROUTES = {
     "consume": (delete_if_found, cache.getdel, "match"),
@@ -32,11 +27,6 @@ ROUTES = {
     "renew": (
         lambda key: cache.get(key) and cache.expire(key, 60),
         lambda key: cache.getex(key, ex=60),
-        "match",
-    ),
-    "count": (
-        lambda key: count_visitor(key, "a", False),
-        lambda key: count_visitor(key, "a", True),
         "match",
     ),
     "destroy": (cache.get, cache.getdel, "mismatch"),
@@ -49,11 +39,6 @@ ROUTES = {
     "shorten": (
         lambda key: cache.get(key) and cache.expire(key, 60),
         lambda key: cache.getex(key, ex=6),
-        "mismatch",
-    ),
-    "miscount": (
-        lambda key: count_visitor(key, "a", False),
-        lambda key: count_visitor(key, "b", True),
         "mismatch",
     ),
 }

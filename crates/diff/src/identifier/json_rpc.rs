@@ -8,15 +8,23 @@ use crate::value::Value;
 
 const VERSION_KEY: &str = "jsonrpc";
 const ID_KEY: &str = "id";
+const METHOD_KEY: &str = "method";
 
-/// Iterates over the messages in `body`, which may be a batch, that have an `id`. Each has that and its version.
-fn list_envelopes<'b, 'v>(body: &'b mut Value<'v>) -> impl Iterator<Item = [&'b mut Value<'v>; 2]> {
+/// Iterates over the messages in `body`, which may be a batch, that have an `id`: those with a `method` if `is_call`,
+/// and otherwise those without. Each item has the `id` and the version.
+fn list_envelopes<'b, 'v>(
+    body: &'b mut Value<'v>,
+    is_call: bool,
+) -> impl Iterator<Item = [&'b mut Value<'v>; 2]> {
     let messages = match body {
         Value::Array(messages) => &mut messages[..],
         message => std::slice::from_mut(message),
     };
-    messages.iter_mut().filter_map(|message| {
+    messages.iter_mut().filter_map(move |message| {
         let Value::Object(members) = message else { return None };
+        if members.iter().any(|it| it.0 == METHOD_KEY) != is_call {
+            return None;
+        }
         let [id, version] =
             [ID_KEY, VERSION_KEY].map(|key| members.iter().position(|it| it.0 == key));
         let [id, version] = members.get_disjoint_mut([id?, version?]).ok()?;
@@ -28,7 +36,7 @@ fn list_envelopes<'b, 'v>(body: &'b mut Value<'v>) -> impl Iterator<Item = [&'b 
 /// repeated one then remain differences.
 pub(crate) fn renumber_calls(body: &mut Value) {
     let mut indexes = foldhash::HashMap::default();
-    for (index, [id, _]) in list_envelopes(body).enumerate() {
+    for (index, [id, _]) in list_envelopes(body, true).enumerate() {
         let index = *indexes.entry(id.to_string()).or_insert(index);
         *id = Value::Number(index.to_string().into());
     }
@@ -46,11 +54,11 @@ pub(crate) fn echo_call_ids(recorded: &Request, shadow: &Request, response: &mut
     else {
         return;
     };
-    let calls = list_envelopes(&mut recorded).zip(list_envelopes(&mut shadow));
+    let calls = list_envelopes(&mut recorded, true).zip(list_envelopes(&mut shadow, true));
     let calls =
         foldhash::HashMap::from_iter(calls.map(|([id, _], shadow)| (id.to_string(), shadow)));
     let mut is_changed = false;
-    for [id, version] in list_envelopes(&mut answers) {
+    for [id, version] in list_envelopes(&mut answers, false) {
         // Masking may have changed the `id` in only one of the two messages.
         let only_call = calls.values().next().filter(|_| calls.len() == 1);
         if let Some([shadow_id, shadow_version]) = calls.get(&id.to_string()).or(only_call) {

@@ -303,12 +303,12 @@ fn tokens_are_stable_across_releases() {
 fn an_opaque_value_keeps_a_constant_prefix_but_no_name() {
     let values = ["5feceb66ffc86f38d952786c6d696c79", "kT-z_a4Bc9x-Qw_e1R", "4111111111111111"];
     for value in values {
-        for prefix in ["r:", "R:", "sess_", "token:", "api_key_"] {
+        for prefix in ["r:", "R:", "sess:", "token:"] {
             let expected = format!("{} {prefix}{}", tokenize("Bearer"), tokenize(value));
             assert_eq!(tokenize(&format!("Bearer {prefix}{value}")), expected);
         }
         for (word, separator) in
-            [("ann", "_"), ("lee", ":"), ("r", "_"), ("r", ": "), ("sess", " ")]
+            [("ann", "_"), ("lee", ":"), ("r", "_"), ("key", "_"), ("r", ": "), ("sess", " ")]
         {
             let expected = [&tokenize(word), separator, &tokenize(value)].concat();
             assert_eq!(tokenize(&[word, separator, value].concat()), expected);
@@ -317,8 +317,8 @@ fn an_opaque_value_keeps_a_constant_prefix_but_no_name() {
     assert_eq!(tokenize("r:Lee"), [tokenize("r"), tokenize("Lee")].join(":"));
     assert!(!tokenize("key_accountmanagement@example.test").starts_with("key"));
     assert_eq!(
-        create_masker("").scrub_text("token_4111111111111111"),
-        tokenize("token_4111111111111111")
+        create_masker("").scrub_text("token:4111111111111111"),
+        tokenize("token:4111111111111111")
     );
 }
 

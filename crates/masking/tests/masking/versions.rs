@@ -70,8 +70,8 @@ fn a_policy_of_version_7_masks_the_prefix_of_an_opaque_value() {
     let stored = Policy::parse_stored("\n# shadowtee algorithm version 7\n").unwrap();
     let masker = Masker::new(&Key::from_bytes([7; 32]), &stored);
     let value = "5feceb66ffc86f38d952786c6d696c79";
-    let expected = [masker.tokenize_text("sess"), masker.tokenize_text(value)].join("_");
-    assert_eq!(masker.tokenize_text(&format!("sess_{value}")), expected);
+    let expected = [masker.tokenize_text("sess"), masker.tokenize_text(value)].join(":");
+    assert_eq!(masker.tokenize_text(&format!("sess:{value}")), expected);
     assert!(
         !expected.starts_with("sess") && stored.is_earlier_version_of(&Policy::parse("").unwrap())
     );

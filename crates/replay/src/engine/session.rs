@@ -83,6 +83,8 @@ pub(crate) struct SessionMemory {
     pub(super) has_omitted_writes: bool,
     /// Like [`super::Engine::keeps_repeated_writes`], during the attempt that decides that.
     pub(super) keeps_repeated_writes: bool,
+    /// Whether a repetition keeps the Redis values that it writes, in place of those in `key_differences`.
+    pub(super) keeps_repeated_keys: bool,
     /// The start of the earlier request that is being repeated.
     pub(super) repeated_start: Option<Timestamp>,
     /// Present once one of its requests has used a stale table.
@@ -148,6 +150,7 @@ impl SessionMemory {
             has_incomplete_recording,
             has_skipped_write: self.has_skipped_write,
             keeps_repeated_writes: self.keeps_repeated_writes,
+            keeps_repeated_keys: self.keeps_repeated_keys,
             ..Self::default()
         }
     }

@@ -1,10 +1,6 @@
 //! Gives both sides one state of a key, to test whether a difference between them needs another.
 
-use std::sync::Arc;
-
-use bytes::Bytes;
 use shadowtee_capture::Timestamp;
-use shadowtee_redis::{Entry, Value};
 use shadowtee_verdict::Side;
 
 use super::{KeyActivity, KeyState, KeyView, StoreKey};
@@ -38,25 +34,6 @@ impl KeyView {
             let [candidate, control] =
                 [Side::Candidate, Side::Control].map(|side| self.find_state(side, key).flatten());
             (candidate?.value != control.as_ref()?.value).then(|| (key.clone(), control))
-        });
-        self.add_common_states(states.collect())
-    }
-
-    /// Returns this view with a string in each key that has one of `names`, and that both sides have accessed in
-    /// `activities`. Returns `None` if there is no such key.
-    pub fn add_placeholders(
-        &self,
-        activities: &[KeyActivity; 2],
-        names: &[&Bytes],
-    ) -> Option<Self> {
-        let [candidate, control] = activities.each_ref().map(|it| &it.accessed_keys);
-        let keys =
-            candidate.iter().filter(|key| names.contains(&&key.1.name) && control.contains(key));
-        let states = keys.map(|key| {
-            // It is valid as a number, as JSON and as text.
-            let value = Value::String(Bytes::from_static(b"1"));
-            let entry = Entry { value, expires_at_ms: None, field_expiries: Default::default() };
-            (key.clone(), Some(Arc::new(entry)))
         });
         self.add_common_states(states.collect())
     }

@@ -1,7 +1,6 @@
 //! Compares the sides on one state of a Redis key, where the states that they have decide nothing.
 //!
-//! Each side keeps the random value that it has drawn, and production's is unknown. A key that both copies lack does
-//! not show what a side does if it exists. See `journal/own-version.md`.
+//! Each side keeps the random value that it has drawn, and production's is unknown. See `journal/own-version.md`.
 
 use shadowtee_diff::{Effect, OTHER_PATH_DISTANCE, StoreWrite};
 
@@ -17,11 +16,6 @@ const MAX_DRAW_TEST_COUNT: usize = 3;
 
 pub(super) fn list_writes(effects: &[Effect]) -> impl Iterator<Item = &StoreWrite> {
     effects.iter().filter_map(Effect::as_write)
-}
-
-/// Whether `field` is `write` or one of its parts.
-fn is_part_of(field: &str, write: &StoreWrite) -> bool {
-    field.strip_prefix(&write.format_label()).is_some_and(|it| it.is_empty() || it.starts_with(' '))
 }
 
 impl RequestReplay<'_> {
@@ -100,40 +94,5 @@ impl RequestReplay<'_> {
         {
             dependence.lock().has_random_key = true;
         }
-    }
-
-    /// Returns the fields of `best` in which one side alone has a write that found no key, if the other side has
-    /// looked for that key, and both write it alike once it exists. `GETDEL` then equals `GET` and a conditional `DEL`.
-    pub(super) async fn find_conditional_writes(
-        &self,
-        best: &Outcome,
-    ) -> Result<Fields, ReplayError> {
-        let (execution, round) = (&best.execution, &best.execution.round);
-        let sides = [&round.candidate.effects, &round.control.effects];
-        let has_key =
-            |effects, write: &StoreWrite| list_writes(effects).any(|it| it.key == write.key);
-        let mut writes = Vec::from_iter((0..2).flat_map(|index| {
-            list_writes(sides[index])
-                .filter(move |it| it.is_no_op && !has_key(sides[1 - index], it))
-        }));
-        let names = Vec::from_iter(writes.iter().filter_map(|write| write.key.as_ref()));
-        let Some(keys) = self.keys.add_placeholders(&execution.keys, &names) else {
-            return Ok(Fields::new());
-        };
-        let mut fields = self.list_side_differences(execution);
-        fields.retain(|field| writes.iter().any(|write| is_part_of(field, write)));
-        if fields.is_empty() {
-            return Ok(fields);
-        }
-        let other = self.execute_on_keys(&best.view, &keys).await?;
-        let other_fields = self.list_side_differences(&other);
-        // These remain differences, and so does each field that they share with another write.
-        writes.retain(|write| {
-            let is_applied = |it: &StoreWrite| it.key == write.key && !it.is_no_op;
-            !other.round.list_observations().all(|side| list_writes(&side.effects).any(is_applied))
-                || other_fields.iter().any(|field| is_part_of(field, write))
-        });
-        fields.retain(|field| !writes.iter().any(|write| is_part_of(field, write)));
-        Ok(fields)
     }
 }

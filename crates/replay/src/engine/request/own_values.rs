@@ -385,9 +385,11 @@ impl RequestReplay<'_> {
     ) -> Result<Execution, ReplayError> {
         let original =
             std::mem::replace(&mut self.session.borrow_mut().keeps_repeated_writes, true);
+        self.session.borrow_mut().keeps_repeated_keys = true;
         let executions =
             Box::pin(self.repeat_with_history((view, input_id), AllowedHistory::Any, 1)).await;
         self.session.borrow_mut().keeps_repeated_writes = original;
+        self.session.borrow_mut().keeps_repeated_keys = false;
         Ok(executions?.remove(0))
     }
 
