@@ -29,7 +29,7 @@ pub(crate) fn are_stream_ids_near(field: &str, ids: [&str; 2]) -> bool {
         time.parse::<u64>().ok().filter(|_| time.len() == 13 && is_digits(sequence))
     };
     let [Some(left), Some(right)] = ids.map(parse_time) else { return false };
-    left.abs_diff(right) <= MAX_STREAM_SKEW_MS && (left != right || field.ends_with(" added[].id"))
+    left.abs_diff(right) <= MAX_STREAM_SKEW_MS && field.ends_with(" added[].id")
 }
 
 fn build_members<'a>(members: impl Iterator<Item = &'a (String, WriteValue)>) -> Value<'a> {

@@ -299,6 +299,7 @@ fn the_ids_of_a_stream_entry_may_differ_by_the_error_of_the_servers_clocks() {
         ("added", format_id(500, 0), format_id(503, 0), false),
         ("added", "7-0".into(), "8-0".into(), false),
         ("removed", format_id(500, 0), format_id(500, 1), false),
+        ("removed", format_id(500, 0), format_id(501, 0), false),
     ] {
         let verdict =
             describe_writes("", &build_write(part, &control), &build_write(part, &candidate));
