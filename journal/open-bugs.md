@@ -41,7 +41,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | RUNBOOK-2, in part | If production drops a unique index or a unique column, or a required column of an empty table whose type has no placeholder, requests can use that table's snapshot until the next generation. The earlier generation keeps the constraint and refuses the change, so the table is stale. |  |
 | RUNBOOK-7, in part | A table that one transaction creates, fills, drops and creates again keeps the first table's rows in the shadow. Inferred: no comparison of the schema sees the first table. |  |
 | CHANGES-3, in part | For about a second after a rename has replaced a table, a request can run on the former table's rows. A rename has no row change, and the follower looks for one once a second. |  |
-| LIMIT-1 | A candidate's stale cache in memory can match if the request that would have filled it belongs to another partition. Each partition has its own processes. `replay/outdated_cache_in_response_matches.py` uses one session, and so does not show it. |  |
+| LIMIT-1 | A candidate's stale cache in memory can match if the request that would have filled it belongs to another partition. Each partition has its own processes. | `replay/cache_of_other_partition_matches.py` |
 | PROTOCOL-14, in part | After a jump, two timers of one event loop that are less than an eighth of their delay apart can fire together. That can hide a difference, or cause one. A window with over 32 steps jumps, and its verdict is not always repeated in an exact one. |  |
 | PROTOCOL-1, in part | A scheduler on the wall clock is awaited only if it polls a table on a shared branch. Its job then sees a time that is 5 s later for each closely preceding write. Only branches report the tables that a poller reads, and each extended window advances the wall clock. |  |
 | PROTOCOL-8, in part | A consumer can miss the first entry of a Redis stream that does not exist yet in the request's state. That entry's ID comes from the clock, which can have gone back. |  |
@@ -123,6 +123,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | LIMIT-10 | Somebody with a test file who guesses a word that the control printed can recognize its token. A test must find the tokens without the key ([the options](draft-evidence.md)). |  |
 | OPERATOR-7, in part | If a snapshot node restarts while a policy without a generation is replaced, that policy's part of the change log stays until the preceding generation expires. The scheduler has the start of that part only in memory. |  |
 | REDRAFT-5 | In part, by reading: a kept `hstore` ignores a wildcard rule for its fields, since `has_field_rule` looks only for named keys. | None for this remainder |
+| PAGES-4 | The trial of `setup`, and `calibrate`, write the unmasked values that they test to `DATA_DIRECTORY/calibrate` until they end. Mount a tmpfs there to avoid it. That directory also gets images and whole snapshots, so moving it to memory by default could exhaust a gateway's host. | `operations/calibrate_writes_unmasked_values.py` |
 
 ## Effects on production
 
@@ -137,6 +138,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | E4 | Single rounds with the Envoy module added over 1 ms. The cause is unknown. |  |
 | GATEWAY-3, in part | A sandbox can lock `/dev/null` and five other device files of its host. They are the host's inodes. |  |
 | GATEWAY-8, in part | The proxy closes an HTTP/2 connection after 100 empty DATA frames that end no stream. h2 has that limit, and no option for it. Read from the code. |  |
+| PAGES-2 | On a host without an idle core, the packaged unit's `CPUWeight=idle` delays `apply --disable`. The local kill switch is not delayed. The weight applies to the agent's control thread too, and without it the agent competes with the gateway. |  |
 
 ## Order, and a session's own writes
 
@@ -215,6 +217,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | PUBLIC-13, in part | A draft tokenizes the whole last segment of `/items/7;jsessionid=ID`, so that request gets no verdict. A segment has only one parameter. |  |
 | RECOVERY-1, unverified | After three kills of the worker, 344 of 844 verdicts of django-oscar were inconclusive, and that run has not been repeated. One cause of such verdicts is [fixed](bugs/recovery-1-measurement-not-due.md), and the promise check has not confirmed that it was the only one. |  |
 | ORDERS-2 | In one run of the `orders` benchmark, 42 of 965 reads of a wrong added column were `not_reproduced` instead of mismatches. Not diagnosed. Each reproduced production on its first state, and three earlier runs had none. |  |
+| PAGES-5, in part | A Connect call over `GET` does not replay if its message is compressed in the URL. The message is tokenized as text, since the masker compresses nothing again. |  |
+| TIMEOUT-1 | A request that needs about `request_timeout` of real time is `control_failed`, even if it took production as long. Raise that setting. Production's latency extends only the virtual timeout. | `replay/request_with_10000_calls_has_no_verdict.py` |
 
 ## Overload and availability
 
@@ -223,7 +227,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | LOAD-4, in part | A Redis queue that another service consumes grows in the shadow, and each write reads and restores the whole key. Memory is bounded, but only 28,401 of 60,000 requests were compared before `max_lag` ([the measurements](memory-bounds.md)). |  |
 | BOUND-5 | Responses with thousands of differently named random fields stall their partition for minutes. A round's deviations are lists that are searched for each field ([an attempt](bugs/bound-5-many-random-fields.md)). | `load/many_random_fields_stall_partition.py` |
 | LOAD-6, in part | One row with 4,000 updates/s of an indexed column slows replay to about a tenth of real time. Inferred: each update's check for uniqueness visits all retained versions ([the design](hot-rows.md)). | `load/hot_indexed_row_stalls_live_run.py` |
-| LIMIT-11 | A stalled change log stops verdicts for `max_lag`, 10 minutes by default, and sessions are then shed. A request waits for its state. |  |
+| LIMIT-11, in part | A stalled change log, as while shard 0 is down, stops verdicts for `max_lag`, 10 minutes by default. A request waits for its state. |  |
 | SQL-9, in part | On a private database of PostgreSQL 13 or older, an endless statement outlives its service. Those releases lack `client_connection_check_interval`. |  |
 | EMPTY-1, in part | If production drops a table that `empty_tables` names, a reload of the follower or a copy fails until the setting is corrected. |  |
 | OPERATOR-14, in part | A worker with an old masking key keeps getting partitions, which fail. `status` names the error. |  |
@@ -244,41 +248,29 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | H9, in part | Matching differing calls without a rare word is quadratic, and a service with a spinning thread is never idle. | `differing_calls_without_a_rare_word_are_each_compared_with_few_recordings` |
 | H2 | With the two-stage engine, the replay benchmark with 100,000 captures did not finish in 170 s, where 50,000 took 15 to 36 s. The cause is unknown. |  |
 | H5 | At the end of two fleet runs, 1 and 27 requests stayed pending about 5 s after the rest. The cause is unknown. |  |
+| PAGES-3 | A race check holds a spare pair, so a request's further rounds can wait for it. A pair of its own would cost two more copies of the service in every partition. |  |
 
 ## Counts and reports
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| UI-1 | The sign-off's first page has other shares than `report` and its own appendix if the run has drops. Use the appendix. `render_scope` (`report/src/sign_off/summary.rs`) divides by the copied requests. |  |
-| UI-2 | That page says that every request was replayed, also if some or all were dropped, and shows no start error. Inferred: it prints the number of copies. |  |
-| UI-8 | A revocation from an outdated page silently removes somebody else's newer acceptance. Inferred: a revocation does not name the acceptance that it saw. |  |
-| UI-3 | The remaining time can be 50 times too long in a replay's first seconds, and a stalled run keeps its rate and estimate. Not diagnosed. |  |
-| UI-4 | The UI's replay of a stopped live run does not offer its control as the candidate. Inferred: only earlier candidates are listed. |  |
-| UI-5 | After a replay of the mismatched sessions, a refusal is listed both as "gone" and as "not seen, with less coverage". Inferred: the total of refusals is compared as a finding of its own. |  |
-| UI-6 | The refresh of a running run's page erases the name beside Revoke, so the audit log has none. Inferred: the page replaces the form. |  |
-| UI-7 | A short token, such as `5` for a customer ID, is not marked as masked. It is below `MIN_VALUE_LENGTH`. |  |
-| UI-9 | A second replay from one run's page is compared with the first replay, and an empty comparison does not say "no changes". Not diagnosed. |  |
-| UI-10 | A query parameter that first appeared after a range has ended is listed as untested in that range's replay. Not diagnosed. |  |
-| UI-11 | The search refuses a time without seconds, with an offset, or as the sign-off prints it. Its filter on fields is case-sensitive. Inferred: it parses one format. |  |
-| UI-12 | Starting a replay without a majority of log nodes says "the controller is unavailable". Not diagnosed. |  |
-| UI-13 | The sign-off has garbled phrases, omits the required coverage, hides `--version`'s argument and breaks words in print. The audit log is cut off on a phone, and Accept in a signed-out tab does not say that it failed. Separate faults of wording and layout. |  |
-| FLEET-5 | `run start --from` refuses the start time that `run list` prints, as preceding the snapshot. That time is printed in milliseconds. |  |
-| FLEET-6 | An export of verdicts can fail on a slow log leader. Its first read has 10 s. |  |
+| UI-2, in part | A cancelled run's report lacks its start error if another controller took over before the run ended. Only the leader's memory has a partition's last failure until then. |  |
+| UI-7, in part | A token of under three characters is not marked as masked where it is shown without its field's name. Tokens are found by their text. |  |
+| UI-10, in part | A replay of a range that no ended run covers, or of a part of one, lists fields that only later requests had as untested. Agents report those fields without a time. |  |
 | C1 | The exact count dies with a gateway's host. The cluster's `copied` has the bound, and runs use an estimate. | `the_count_of_a_lost_host_is_exact` |
 | C2, in part | The requests of a host that is destroyed after a cut are only estimated, and not at all if it fell silent over an hour before the run. | `a_run_counts_a_host_that_has_been_cut_off_for_hours` |
 | C3, in part | The tee has only counters, so a drop's time is an interval that can overlap two runs. | `a_drop_counts_in_only_one_of_two_adjacent_runs` |
 | C4 | One run of `benches/node_count` had 10,799 matches of 10,800. The cause is unknown. |  |
+| PAGES-1 | While the object store is down, the `saved` and `pending` of a run over tiered captures are estimates. Only the objects have each capture's timestamp. |  |
 
 ## Weak tests
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | T2, in part | CI runs the short accuracy and fault tests, but not the promise check, the soak test or the deployment tests. |  |
-| T5, in part | The soak test's memory ratio depends on its last sample. It has not run with its stricter targets. |  |
+| T5, in part | The soak test has met its targets only with days of 40 s at 40 requests/s. The power-cut test has not run at its restored rate, or with packet loss and clock steps on this engine ([the restored checks](weakened-checks.md)). |  |
 | T7, in part | With the branch engine, the fleet's checks of `burst` have no result, because an export of verdicts timed out. [Ten of 50 checks failed](where-time-goes-fleet.md#failed-checks). |  |
-| T11, in part | At 9743391d, 427 of 433 extended scripts gave their listed result. Of the others, two need more than the 420 s that they were given, one is T12, one showed CORE-1, and one DURATION-2, which is fixed. `operations/drain_omits_planned_shard.py` could not set up its trigger under load. The four scripts that name an earlier release did not run. |  |
-| T12 | `operations/calibrate_leaves_unmasked_overlays.py` never sees the unmasked value on disk, so it cannot set up its trigger. The cleanup after `SIGHUP` is unverified on the branch engine. |  |
-| T8, in part | `replay/reports.rs` allows a factor of two in pace. |  |
+| T11, in part | At 9743391d, 427 of 433 extended scripts gave their listed result. Of the others, two need more than the 420 s that they were given, one could not set up its trigger and is fixed, one showed CORE-1, and one DURATION-2, which is fixed. `operations/drain_omits_planned_shard.py` could not set up its trigger under load. The four scripts that name an earlier release did not run. |  |
 | T9 | The cgroup tests are outside CI. The image was never built, and the security profiles were never loaded. |  |
 
 ## Without an ID
@@ -286,7 +278,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 - A leader that only agents cannot reach keeps leading.
 - Without a majority of shard 0, workers on other machines get no new changes, whichever shard they replay.
 - `scan` does not decompress the blocks in `log/NAME/files`.
-- `run stop --wait` gives up on a partition that has failed three times and has not started again yet.
 - `run start --mismatches-of` reads every record of the range.
 
 **The branch engine**
