@@ -10,13 +10,11 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | L1, in part | Without the VMClock generation counter, a restored node that is still running, or that meets a running stale replica, votes with an old disk. The counter was tested with a file, on no hypervisor. Two lost disks and `--trust-disk` can lose entries too. |  |
-| RUNBOOK-4, in part | `teardown` on a former snapshot host whose node was killed drops a slot that is not in use, if the log nodes do not answer. That ends the change log. Run it only on the last active host. |  |
-| DROP-1, in part | If a table or column is dropped while the snapshot node is down or behind, the change log can lack its last changes. | `a_column_that_is_dropped_while_the_node_is_stopped_keeps_its_earlier_changes` |
-| OPERATOR-10, in part | If a table is dropped during a failover to another snapshot host, a worker on the former host ends the change log. A generation follows within `min_interval`. |  |
-| OPERATOR-11, in part | A restart of a source standby without a physical slot can end the change log. `doctor` names the missing setting. | `runbook/standby_restart_loses_slot.py` checks the warning and the gate |
-| RECHECK-7 | A check that is added with its backfill, `VALIDATE CONSTRAINT`, and revoking a table's last grant end the change log. | `runbook/validated_check_ends_change_log.py` |
-| RUNBOOK-10, in part | A restore of the log loses production's states between the backup and the next generation, if only a former snapshot node had them. `status` reports that. |  |
-| FOLLOW-3, in part | After a column was added and dropped before the follower saw it, a new column of that table ends the change log if it precedes the next check of the schema, within 5 minutes. | `a_column_can_follow_one_that_was_added_and_dropped_unseen` |
+| RUNBOOK-4, in part | `teardown` on a former snapshot host drops the slot if production has written no WAL since the takeover, the later node is stopped, and the log nodes do not answer. That ends the change log. The host's files and the slot are then as if nobody had taken over. |  |
+| DROP-1, in part | If a partition, or a table or column with a composite type, is dropped while the snapshot node is down or behind, the change log can lack its last changes. Those drops are not [deferred](deferred-steps.md). |  |
+| OPERATOR-10, in part | If a partition is dropped during a failover to another snapshot host, a worker on the former host ends the change log. A generation follows within `min_interval`. Only the successor logs the deletion of its rows. |  |
+| OPERATOR-11, in part | A restart of a source standby without a physical slot can end the change log. `doctor` names the missing setting. [No fix is possible](limits-of-following.md). | `runbook/standby_restart_loses_slot.py` checks the warning and the gate |
+| RUNBOOK-10, in part | A restore of the log loses production's states between the backup and the next generation, if only a former snapshot node had them. `status` reports that. [No fix is possible](limits-of-following.md). |  |
 
 ## A regression can match
 
@@ -28,9 +26,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | RECHECK-2 | A wrong value in a row or call that both versions make for a small random share of the requests can pass, since it is compared only if both make it in one round. An intermittent wrong value also matches in a round in which the sides took different random paths. `to_rare_path` (`diff/src/deviation.rs`) counts only the field and the direction. | `engine/wrong_value_on_rare_path_passes_gate.py` |
 | ENGINE-14 | In part: a wrong value in a job's call matches if a route has noise in the same field of that call. | None for this remainder |
 | ENGINE-13 | In part: with several partitions, a new Redis cache that serves another session's value is `state` if the key is older than 15 s, or if the control uses a provider or Redis. The gate allows 10% of those. | None for this remainder |
-| OPERATOR-3, in part | A table that is renamed, written and renamed back loses those writes if a dropped table had the temporary name, or if the last transaction began before them. `check_renames` runs only for a new name, and compares transaction IDs. |  |
+| OPERATOR-3, in part | A table that is created and filled under the name of a dropped one, and renamed before the follower sees it, lacks those rows. The changes of that name are skipped. Read from the code. |  |
 | STALL-1 = RECHECK-14 | Requests run on earlier rows during a stall of the change log that outlasts `replay.max_lag`, as after a promotion of the source beside its primary. The sign-off lists them, but the gate passes if other requests had their states. Replay the range after the stall. | `faults/regression_during_stall_passes_gate.py` |
-| OPERATOR-5, in part | If a standby snapshot node takes over right after a restore of the controller, a generation's ID can be reused, and a live run stays on the former one. Only the host that cut a generation knows its ID. |  |
 | ADOPT-6, in part | A wrong value inside a random number, or a random value of under 8 bytes, is not read back. Nor is one in a session's rows before its newest 1,024 with own values. `find_own_column` (`own_rows.rs`) and `MAX_ROW_COUNT` (`own_identifiers.rs`). |  |
 | SQL-13, in part | Rows that are inserted in the wrong order match if their key is `GENERATED ALWAYS`, if the read also returns newer rows, or if only a write depends on the order. `try_key_order` (`request/own_values.rs`) gives only reads unused keys in each side's order. |  |
 | ADOPT-1, in part | A value that follows from a session's random cookie or Redis key is checked only for its format. Its first requests can be inconclusive. `find_drawn_fields` (`request/own_values.rs`) learns it only once the sides differ. |  |
@@ -38,9 +35,9 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | LOAD-2, in part | Above about 550 transactions/s, a partition's first writes that took over 14 s get `state`. One that took over 5 minutes always does. States are kept for `request_timeout` only up to 8,192 transactions. |  |
 | LOAD-7, in part | A rare path can run on a state that has its own first commit, if that only deletes rows or changes their indexed values, shares no rare value with the request, and does so in a busy table. A regression in that write then matches. That doubt has a backoff (`replay/src/engine/search/doubts.rs`). |  |
 | LOAD-1, in part | A transaction above 1 MiB in a change log of an earlier release is several states if masking has shrunk its parts below 64 KiB. Its request can then get a false verdict. Cut a generation after upgrading. No record marks a part. |  |
-| RUNBOOK-2, in part | If production drops a unique index or a unique column, or a required column of an empty table whose type has no placeholder, requests can use that table's snapshot until the next generation. The earlier generation keeps the constraint and refuses the change, so the table is stale. |  |
-| RUNBOOK-7, in part | A table that one transaction creates, fills, drops and creates again keeps the first table's rows in the shadow. Inferred: no comparison of the schema sees the first table. |  |
-| CHANGES-3, in part | For about a second after a rename has replaced a table, a request can run on the former table's rows. A rename has no row change, and the follower looks for one once a second. |  |
+| RUNBOOK-2, in part | If production drops a unique index, a constraint or a unique column, or adds a label to an enum, requests can use that table's snapshot until the next generation. That is cut at once, but at most once in `min_interval`. The earlier generation refuses the change, so the table is stale. |  |
+| RUNBOOK-7, in part | A table that one transaction creates, fills, drops and creates again keeps the first table's rows in the shadow. The stream and the catalog equal those of one table. | `a_table_that_one_transaction_creates_twice_has_the_second_ones_rows` |
+| ONBOARD-2, in part | A run that lies wholly within a generation that was copied because a precondition failed for a while passes the gate as one without a change log. `count_missing_states` (`report/src/model.rs`) cannot tell it from a production that is never followed. |  |
 | LIMIT-1 | A candidate's stale cache in memory can match if the request that would have filled it belongs to another partition. Each partition has its own processes. | `replay/cache_of_other_partition_matches.py` |
 | PROTOCOL-14, in part | After a jump, two timers of one event loop that are less than an eighth of their delay apart can fire together. That can hide a difference, or cause one. A window with over 32 steps jumps, and its verdict is not always repeated in an exact one. |  |
 | PROTOCOL-1, in part | A scheduler on the wall clock is awaited only if it polls a table on a shared branch. Its job then sees a time that is 5 s later for each closely preceding write. Only branches report the tables that a poller reads, and each extended window advances the wall clock. |  |
@@ -68,7 +65,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | CLIENT-3, in part | A request that also writes a Redis key sees an earlier request's late write to it too soon, since its version would otherwise lose that write. If both sides write late, a longer delay through a recurring timer is not noticed ([design](late-redis-writes.md)). | `stores/late_redis_write_is_visible_to_writer.py` |
 | CLIENT-6, CLIENT-8, in part | Captures of earlier releases lack a stream's turns and the form of a gRPC error, and only the first 64 turns are recorded ([design](stream-turns.md)). | None |
 | GROUP-2 = TOKEN-7, in part | A cleared boolean inside JSON or a Redis value is found only by its name. A whole column is set to `true` only for a route's first three requests that read its table. |  |
-| SOURCE-4, in part | Without `primary_url`, a copy from a cascaded standby whose upstream lags has the current time. | `database/lagging_upstream_gives_current_generation.py` |
+| SOURCE-4, in part | Without `primary_url`, a copy from a cascaded standby whose upstream lags has the current time. [No fix is possible](limits-of-following.md). | `database/lagging_upstream_gives_current_generation.py` |
 | M6 | A tokenized input cannot select its real branch, so a regression there matches. A search by a tokenized prefix is `state`, not `masking`. The sign-off lists untested inputs, and needs no acknowledgement, since the demo's own version would then fail against itself. | `comparison/masked_order_and_prefix.py` |
 | RELAY-6, in part | Calls below 10 ms and two-way streams get no delay, so a timeout that is too short for them matches. |  |
 | AUDIT-6, in part | After a change that the migrated schema refuses, as for a rename or a `CHECK`, the requests that use its table run on the snapshot, and all requests if the migration adds a trigger. A regression in a read that needs production's later rows can then match, as it can without a change log, where other sessions' inserts, counters and times are not shared. |  |
@@ -100,8 +97,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| OPERATOR-9, in part | After a restore of both the controller and the log, an agent that has lost its cache uses the backup's policy. So does a snapshot node that asks before any agent reports. Run `apply` right after the restore. |  |
-| MAINT-3, in part | A restored controller takes the kill switch from the log or an agent. It is undone if the log is restored too, and every agent has lost its process and cache. |  |
+| OPERATOR-9, in part | After a restore of both the controller and the log, the backup's policy is used if no agent with a cache reports within 2 s. Run `apply` right after the restore. [No fix is possible](limits-of-following.md). |  |
+| MAINT-3, in part | A restored controller takes the kill switch from the log or an agent. It is undone if the log is restored too, and every agent has lost its process and cache. [No fix is possible](limits-of-following.md). |  |
 | UPKEEP-6, in part | A lost generation that an earlier release created, or that only the log still has, has no ID for `snapshot remove`, and expires with its captures. |  |
 | S1, in part | Without `known_keys` or `strict_keys`, a key is stored if it is an English word, has 3 letters, or contains a common word. | `a_key_that_is_a_name_and_an_english_word_is_tokenized_without_known_keys` |
 | SECRET-2, in part | With such a policy, a postcode such as `90210` is stored as a key, unless its object is named after postcodes. | `a_numeric_postcode_is_tokenized_as_a_key_of_any_object` |
@@ -121,7 +118,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | PUBLIC-12, in part | A verdict can show a value of `environment` with under 8 characters, or a secret from a mount. Only longer values of `environment` are replaced. |  |
 | ADOPT-9, in part | A draft keeps the slugs of a table that looks like a catalog, if all sampled names are dictionary words. They are listed in a decision. Such a table cannot be told from a catalog. |  |
 | LIMIT-10 | Somebody with a test file who guesses a word that the control printed can recognize its token. A test must find the tokens without the key ([the options](draft-evidence.md)). |  |
-| OPERATOR-7, in part | If a snapshot node restarts while a policy without a generation is replaced, that policy's part of the change log stays until the preceding generation expires. The scheduler has the start of that part only in memory. |  |
+| OPERATOR-7, in part | If a snapshot node is killed between a snapshot's upload and its registration, and that policy is then replaced, the snapshot and its change log stay until the preceding generation expires. It looks like a generation that restored controllers have lost. |  |
 | REDRAFT-5 | In part, by reading: a kept `hstore` ignores a wildcard rule for its fields, since `has_field_rule` looks only for named keys. | None for this remainder |
 | PAGES-4 | The trial of `setup`, and `calibrate`, write the unmasked values that they test to `DATA_DIRECTORY/calibrate` until they end. Mount a tmpfs there to avoid it. That directory also gets images and whole snapshots, so moving it to memory by default could exhaust a gateway's host. | `operations/calibrate_writes_unmasked_values.py` |
 
@@ -129,14 +126,14 @@ An empty cell means that no test shows what is open. Most causes were read from 
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| E2 | A `POST` that crosses the upstream's close gets 502, because nothing proves that it was not processed. | `a_post_that_the_upstream_closes_unread_is_answered` |
+| E2 | A `POST` that crosses the upstream's close gets 502, because nothing proves that it was not processed. [No fix is possible](limits-of-following.md). | `a_post_that_the_upstream_closes_unread_is_answered` |
 | CONNECT-14, in part | h2 resets a client's stream whose query has a raw `"`, `<` or `>`, and has no option for that. | `connectors/http2_rejects_raw_query.py` |
 | E5, in part | Unannounced trailers after an HTTP/2 body with a length reach HTTP/1.1 only in a response to a client that sent `TE: trailers`. | `unannounced_trailers_reach_any_http1_client` |
 | E1 | The recorder's hop adds 2.2 to 2.8 ms to p99 with 1 MB bodies, about as much as a hop through Envoy or nginx. |  |
 | E3 | In the promise check on one machine, user requests have taken over 1 s. Overload is inferred. |  |
 | FLEET-7 | One of 300 gateways had 5,538 user errors in [the fleet's burst](where-time-goes-fleet.md#failed-checks). Its host had no idle time. No run without mirroring shows whether the tee or the agent caused them. |  |
 | E4 | Single rounds with the Envoy module added over 1 ms. The cause is unknown. |  |
-| GATEWAY-3, in part | A sandbox can lock `/dev/null` and five other device files of its host. They are the host's inodes. |  |
+| GATEWAY-3, in part | A sandbox can lock `/dev/null` and five other device files of its host. They are the host's inodes. [No fix is possible](limits-of-following.md). |  |
 | GATEWAY-8, in part | The proxy closes an HTTP/2 connection after 100 empty DATA frames that end no stream. h2 has that limit, and no option for it. Read from the code. |  |
 | PAGES-2 | On a host without an idle core, the packaged unit's `CPUWeight=idle` delays `apply --disable`. The local kill switch is not delayed. The weight applies to the agent's control thread too, and without it the agent competes with the gateway. |  |
 
@@ -162,6 +159,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | ADOPT-7 | A candidate that newly checks a token's constant prefix is blamed, because masking has changed the prefix. Inferred: `decide_verdict` (`diff/src/decision.rs`) suspects masking only if the control deviates. | `adoption/format_check_of_token_is_mismatch.py` |
+| ONBOARD-5, in part | Once production has applied the candidate's migration, the candidate reads tokens in each new column that the policy has no rule for, and can be blamed for them. Add those rules before the run. Nothing tells which columns only the candidate has read. | `runbook/applied_migration_fails_correct_candidate.py` |
 | ENGINE-4 | In part: a path that production's own version takes at random fails the gate if the control never takes it in the run, or by chance. | None for this remainder |
 | TOKEN-2 | A periodic Redis cleanup that finds nothing made 3 of 60 requests `not_reproduced` in one run. Unknown. It had been fixed, and came back with the branch engine. | `stores/redis_idle_cleanup_fails_own_version.py`, which fails now and then and is not listed |
 | SQL-3, in part | The rows of an added trigger can appear twice for a write that was made while the change log had stopped. |  |
@@ -210,7 +208,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | LEAK-16, in part | Without the type `phone`, which drafts write only if the sample has a number in both spellings, and for the fields that join it, landlines outside 15 countries and numbers of 7 digits have another token without their `+`. | `a_landline_number_has_one_token_with_and_without_its_plus` |
 | RELAY-11, in part | A placeholder for a secret in a call's query, body or an unknown header gives `masking`. A name such as `key` does not tell a secret from data. | `a_placeholder_for_a_secret_in_the_query_of_a_call_matches` |
 | WEB-10, in part | An example shows a token tokenized again if only the snapshot or another request has it. | `an_example_shows_the_token_that_only_the_snapshot_has` |
-| ENDURANCE-2, in part | Dropping partitions with over 100,000 rows ends the change log until the next generation. Renames, rewrites, changed functions, views and enums, dropped constraints, new roles and the truncation of one partition reload that server. |  |
+| ENDURANCE-2, in part | Dropping partitions with over 100,000 rows, or replacing a view, a function or a policy, ends the change log until the next generation. Renames, rewrites, other column types and the truncation of one partition reload that server. |  |
 | SQL-7 = ENGINE-18, in part | A request whose rows tie only on the frozen clock of the database or the service is `clock`, and no match. The running clock only shows that the difference needs the frozen one. |  |
 | REPORTED-2 | A JSON-RPC client that numbers its calls in each process, and checks the number in the answer, gets no verdict. The recorded answer has production's number. |  |
 | REPORTED-4 | Half of the responses that echo a tokenized gRPC `float` differ from production, and are inconclusive. The token has more digits than a `float` holds. |  |
@@ -229,8 +227,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | LOAD-6, in part | One row with 4,000 updates/s of an indexed column slows replay to about a tenth of real time. Inferred: each update's check for uniqueness visits all retained versions ([the design](hot-rows.md)). | `load/hot_indexed_row_stalls_live_run.py` |
 | LIMIT-11, in part | A stalled change log, as while shard 0 is down, stops verdicts for `max_lag`, 10 minutes by default. A request waits for its state. |  |
 | SQL-9, in part | On a private database of PostgreSQL 13 or older, an endless statement outlives its service. Those releases lack `client_connection_check_interval`. |  |
-| EMPTY-1, in part | If production drops a table that `empty_tables` names, a reload of the follower or a copy fails until the setting is corrected. |  |
-| OPERATOR-14, in part | A worker with an old masking key keeps getting partitions, which fail. `status` names the error. |  |
+| EMPTY-1, in part | If production drops a table that `empty_tables` names, a load or a copy fails on a host that has never seen that table, until the setting is corrected. That host cannot tell the pattern from a misspelled one. |  |
 | FLEET-4 | A run with a database does not scale to 96 partitions: the fleet's checkout reached 2,950 verdicts/s on 24 workers. Partitions of a live run are never merged, and those of a saved range are never divided. Verdicts wait for the slowest partition, and each partition reads every commit's attachments ([the measurements](where-time-goes-fleet.md)). |  |
 | HELD-1, unverified | One of three replays of the example checkout once committed nothing for 10 s. Its likely cause, a long session that the cost gate repeated, is bounded now, but the stall was never reproduced. An increase of CPU time that needs over 256 earlier requests in memory is no longer confirmed. |  |
 | CORE-3, in part | With `tier_after` below `idle_timeout`, a live run waits while the object store is down if a session continues from a tiered span, or the leader has restarted since. The objects' key buckets are kept only in memory. |  |
