@@ -9,10 +9,10 @@
 **Fix.** `parse_conditional_write` gives each command that changes only what exists the form in which the server would replicate it.
 One that was not replicated is a write too.
 
-**Second fix.** `LMPOP` and `ZMPOP` count as the pop of their first key. `SPOP`, `LMOVE` and `RPOPLPUSH` count once in an execution, under their own names, so an idle worker's poll is a job that
-shares no field with a request's push. Counting them only before the first timer was rejected by reading: a candidate that waits a little longer would lose its pop.
+**Second fix.** An `LMPOP` or `ZMPOP` of one key counts as a plain pop. `SPOP`, `LMOVE` and `RPOPLPUSH` count once, under their own names, if neither side has waited before its response
+([RETEST-7](retest-7-idle-polls.md)).
 
-**Not covered.** A blocking pop that times out. Every idle queue worker repeats one, so each would become a job with an effect. `XAUTOCLAIM` fails on a missing key, which the response shows.
+**Not covered.** A blocking pop, a pop of several keys, and those three in a request that waits or after its response. An idle worker sends the same commands. `XAUTOCLAIM` fails on a missing key, which the response shows.
 
 **Cost.** If the key is missing, `GETDEL` or `GETEX` differs from a `GET` that is followed by `DEL` or `EXPIRE` only on a hit. A copy cannot
 tell whether production had the key.

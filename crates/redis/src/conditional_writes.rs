@@ -22,15 +22,20 @@ fn contains_name(names: &str, name: &str) -> bool {
     names.split(' ').any(|known| known == name)
 }
 
+/// Whether an idle worker may repeat the command `name` any number of times, and no trim has its effect.
+pub fn is_poll_command(name: &str) -> bool {
+    contains_name(POLL_NAMES, name)
+}
+
 impl Command {
     /// Whether it found nothing, and its effect on other data is not known. It is then compared as it is.
     pub fn is_unmodeled_no_op(&self) -> bool {
         self.outcome == Some(WriteOutcome::NoOp) && !contains_name(MODELED_NAMES, &self.name)
     }
 
-    /// Whether it is such a command, and an idle worker may repeat it any number of times.
+    /// Whether it is such a command, and [`is_poll_command`].
     pub fn is_empty_poll(&self) -> bool {
-        self.outcome == Some(WriteOutcome::NoOp) && contains_name(POLL_NAMES, &self.name)
+        self.outcome == Some(WriteOutcome::NoOp) && is_poll_command(&self.name)
     }
 }
 
@@ -55,10 +60,10 @@ pub(crate) fn parse_trim(name: &str, arguments: &[&str]) -> Option<Command> {
     ))
 }
 
-/// Returns the pop that `LMPOP` or `ZMPOP` tries first. Its `arguments` are quoted.
+/// Returns the pop that equals an `LMPOP` or `ZMPOP` of one key. A worker may name several in any order. The `arguments`
+/// are quoted.
 fn convert_multiple_pop(arguments: &[&str]) -> Option<Command> {
-    let key_count: usize = arguments.first()?.trim_matches('"').parse().ok()?;
-    let (key, options) = (arguments.get(1)?, arguments.get(key_count.checked_add(1)?..)?);
+    let ["\"1\"", key, options @ ..] = arguments else { return None };
     let names = [("left", "lpop"), ("right", "rpop"), ("min", "zpopmin"), ("max", "zpopmax")];
     let end = options.first()?;
     let (_, name) = names.into_iter().find(|(option, _)| is_option(end, option))?;

@@ -21,6 +21,7 @@ use shadowtee_overlay::OverlayError;
 use shadowtee_sandbox::SandboxError;
 
 pub use crate::blocked_clients::{BlockedClients, ClockTimes};
+pub use crate::conditional_writes::is_poll_command;
 pub use crate::entry::{Entry, Key, PendingEntry, Stream, Value};
 pub use crate::file::{SnapshotFile, SnapshotWriter};
 pub use crate::reader::{ExpirySource, KeyReader, MAX_ENTRY_BYTES, RateLimiter, Unreadable};

@@ -165,10 +165,7 @@ async fn an_execution_reports_its_net_changes_which_an_undo_reverts() {
             (&["LREM list 0 c", "RPUSH list c;LREM list 0 c"], "list: removed=[c]"),
             (&["EXPIRE text 5 NX", "PERSIST hash"], ""),
             (&["SPOP missing", "SPOP missing;SPOP missing"], "cache spop missing: command=spop"),
-            (
-                &["LPOP missing", "LMPOP 2 missing other LEFT"],
-                "missing: arguments=[1 -1] type=none",
-            ),
+            (&["LPOP missing", "LMPOP 1 missing LEFT"], "missing: arguments=[1 -1] type=none"),
             (&["LPOP list", "LMPOP 1 list LEFT"], "list: removed=[a] removed_at_head=1"),
             (
                 &["XADD stream MAXLEN ~ 9 3-0 x b"],

@@ -351,7 +351,11 @@ impl RedisStore {
 impl Store for RedisStore {
     async fn read_commits(&self) -> Result<Commits, StoreError> {
         let mut stream = self.stream.lock().await;
-        let batch = self.add_name(stream.read_commands().await)?;
+        let mut batch = self.add_name(stream.read_commands().await)?;
+        // An empty poll at a start or after the response is an idle worker's.
+        if self.start_time_ms.get() == 0 || self.response_time_ms.get().is_some() {
+            batch.commands.retain(|command| !command.is_empty_poll());
+        }
         let now_ms = self.read_clock_ms();
         let response_time_ms = self.response_time_ms.get().unwrap_or(now_ms);
         if self.response_time_ms.replace(Some(response_time_ms)).is_none() {
