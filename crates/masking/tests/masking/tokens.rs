@@ -307,9 +307,15 @@ fn an_opaque_value_keeps_a_constant_prefix_but_no_name() {
             let expected = format!("{} {prefix}{}", tokenize("Bearer"), tokenize(value));
             assert_eq!(tokenize(&format!("Bearer {prefix}{value}")), expected);
         }
-        for (word, separator) in
-            [("ann", "_"), ("lee", ":"), ("r", "_"), ("key", "_"), ("r", ": "), ("sess", " ")]
-        {
+        for (word, separator) in [
+            ("ann", "_"),
+            ("lee", ":"),
+            ("r", "_"),
+            ("key", "_"),
+            ("Sid", ":"),
+            ("r", ": "),
+            ("sess", " "),
+        ] {
             let expected = [&tokenize(word), separator, &tokenize(value)].concat();
             assert_eq!(tokenize(&[word, separator, value].concat()), expected);
         }
