@@ -21,10 +21,9 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | ENGINE-3, in part | A job that stops in the candidate passes the gate if fewer than three later executions have work for it. Fewer absences cannot be told from another phase ([the design](stopped-jobs.md)). |  |
-| ENGINE-10 | In part: a random value in place of a stored one can match after 1,024 draws if it goes only to Redis, Kafka or a masked column, where production has no counterpart. | None for this remainder |
-| ENGINE-11 | In part: a wrong choice that only one execution has can match if the control chooses at random for other requests, and its value is not in the request. | None for this remainder |
-| RECHECK-2 | A wrong value in a row or call that both versions make for a small random share of the requests can pass, since it is compared only if both make it in one round. An intermittent wrong value also matches in a round in which the sides took different random paths. `to_rare_path` (`diff/src/deviation.rs`) counts only the field and the direction. | `engine/wrong_value_on_rare_path_passes_gate.py` |
-| ENGINE-14 | In part: a wrong value in a job's call matches if a route has noise in the same field of that call. | None for this remainder |
+| ENGINE-10 | In part: a random value in place of a stored one can match after 1,024 draws if it goes only to Redis, Kafka or a masked column, where production has no counterpart. | `a_random_value_in_place_of_a_stored_one_that_production_does_not_show_is_no_match` |
+| ENGINE-11 | In part: a wrong choice that only one execution has can match if the control chooses at random for other requests, and its value is not in the request. | `another_choice_than_the_stored_one_in_one_round_is_no_match` |
+| RECHECK-2, in part | A wrong value on a random path can pass if that path occurs in under about 0.5% of the requests, or if the value is random too. It needs three equal samples of each side in 768 executions ([the design](evidence.md#values-on-a-rare-path)). |  |
 | ENGINE-13 | In part: with several partitions, a new Redis cache that serves another session's value is `state` if the key is older than 15 s, or if the control uses a provider or Redis. The gate allows 10% of those. | None for this remainder |
 | OPERATOR-3, in part | A table that is created and filled under the name of a dropped one, and renamed before the follower sees it, lacks those rows. The changes of that name are skipped. Read from the code. |  |
 | STALL-1 = RECHECK-14 | Requests run on earlier rows during a stall of the change log that outlasts `replay.max_lag`, as after a promotion of the source beside its primary. The sign-off lists them, but the gate passes if other requests had their states. Replay the range after the stall. | `faults/regression_during_stall_passes_gate.py` |
@@ -42,26 +41,20 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | PROTOCOL-14, in part | After a jump, two timers of one event loop that are less than an eighth of their delay apart can fire together. That can hide a difference, or cause one. A window with over 32 steps jumps, and its verdict is not always repeated in an exact one. |  |
 | PROTOCOL-1, in part | A scheduler on the wall clock is awaited only if it polls a table on a shared branch. Its job then sees a time that is 5 s later for each closely preceding write. Only branches report the tables that a poller reads, and each extended window advances the wall clock. |  |
 | PROTOCOL-8, in part | A consumer can miss the first entry of a Redis stream that does not exist yet in the request's state. That entry's ID comes from the clock, which can have gone back. |  |
-| ENGINE-5, in part | A time may be wrong by `clock_tolerance`, 60 s by default, in the effects of a job or a start, in a round in real time, in a window that was extended for a job, and across rounds of a random path. Those comparisons have no exact virtual duration. |  |
-| ENGINE-9 | The race check never pairs requests that compete for one row if only one of them wrote it and their bodies differ, as in a claim of the last item. `RaceSample::new` (`replay/src/engine/races/sample.rs`) relates requests only by written rows and equal bodies. | `engine/contested_claim_race_passes_gate.py` |
+| ENGINE-5, in part | A time may be wrong by `clock_tolerance`, 60 s by default, in the effects of a job or a start, and in a round in real time. A job's time can come from its previous run, which no virtual duration bounds. | `a_time_in_the_row_of_a_job_is_exact` |
 | LIMIT-2 | A race in work after the response is not found. That work overlaps the next request in the serial orders too. |  |
 | SPLIT-1 | In part: with a random choice between two providers, a route's first request is inconclusive if the control takes the other path in all of its 8 rounds. | None for this remainder |
-| PROTOCOL-16, in part | An omitted `MAXLEN` of `XADD` matches, and so does an omitted `EXPIRE`, `PERSIST` or `SET XX` that would have changed nothing on a key that exists afterwards. Inferred: those commands leave no net change, and are not reported by name. |  |
-| SQL-1, in part | `txid_current()` and the WAL functions succeed on a replica address, and `SHOW in_hot_standby` says `off`. The state server is a primary, and its extension refuses only statements and transaction modes. |  |
-| SQL-14, in part | A migration that changes a replica identity needs no waiver. The shadow database sets every replica identity to `FULL`. |  |
 | ENGINE-1, in part | A transaction that only the candidate leaves open fails the gate, but its request is `unverified_rows` instead of a mismatch. Inferred: uncommitted rows are not read. |  |
 | LIMIT-3 | An execution lacks the Redis writes of an earlier request that is still queued behind its own session. Inferred: keys are shared in the order of execution. |  |
-| LIMIT-4 | SMTP credentials and the parameters of `MAIL` and `RCPT` are not compared. Inferred: the sink does not record them. |  |
 | CLOCKED-9, in part | A rare wrong value in an added column can match if only a range, a join or a sum selects its row, and either 1,024 newer shared rows precede that read, or no sampled request of the route has read such a row yet. |  |
 | TIMELINE-1, in part | Exact and whole windows (`replay/src/engine/timeline.rs`) move the monotonic clock ahead of the captures and empty a short-lived cache, so a regression that needs one shows only between them. `shadowtee test` and `shadowtee replay` use only exact windows. |  |
 | RECHECK-12 | A write that the candidate delays past the session's next write overwrites that one, but the session's reads match. Inferred: an equal write ends the row's differences, also one that is dated later. | `background/delayed_write_overwrites_later_one.py` |
 | CLIENT-2, in part | A write that the candidate moves behind its response is noticed only by its session's reads, with a change log, and not after that session has moved. A late write that it delays further matches. Only a write that the control makes before its response is hidden for the delay (`replay/src/engine/differences/delays.rs`). |  |
 | TIMELINE-6, in part | If another writer updates a row during a request's provider call, a candidate that ignores the update can match. That needs an update that differs from the control's only in a time, in the digits of a text or in a masked value, before the route has reproduced one there. Another time zone or a masked input looks the same (`replay/src/engine/commits/contradictions.rs`). |  |
-| TIMELINE-7, in part | A late statement that finds no row on a later request's branch is checked only at its 1st, 16th, 256th unexplained execution and so on, and never if a poller uses the same statement. | `background/late_statement_without_effect_hides_later_ones.py` |
-| TIMELINE-10, in part | By the code, the timers that are drained at a run's end are not compared for a known job, and only by the kind of their effects if the last requests' windows were abandoned (`replay/src/engine/pool/drain.rs`). |  |
+| TIMELINE-7, in part | A wrong conditional write after a timer can run on a later request's rows, and change nothing. It is missed if a poller uses the same statement. `list_other_statements` (`replay/src/engine/pollers.rs`) knows a statement only by its text. |  |
+| TIMELINE-10, in part | A known job's values after a run's last request are not compared if its previous run already had other values on each side. Their phases can have divided the work in other ways (`replay/src/engine/pool/drain.rs`). |  |
 | TIMELINE-9, in part | In the short accuracy test, every same-route pair of `DELETE /selections/{selection}`, and once of `POST /carts/{cart_id}/lines`, was skipped. The cause is unknown; a guess is two guest sessions' patches of one row. A skipped route is listed as untested, and fails the gate only if no route that changes rows was checked. Both requests get one session's Redis keys, and sessions in memory are not rebuilt. |  |
-| RELAY-7, in part | Without `source_url` or `topics`, the Kafka sink knows neither production's topics nor their partitions, so a client can drop a message before it is compared. Such a sink is not refused, because existing configurations have one. | `stores/kafka_unknown_partition_matches.py` |
-| RELAY-2, in part | A blocking pop, `SPOP`, `LMPOP`, `ZMPOP`, `LMOVE`, `RPOPLPUSH` or `XAUTOCLAIM` on a key that the Redis copy lacks is no write. Production's Redis is not followed. | `a_move_from_a_missing_key_is_a_write` |
+| RELAY-2, in part | A blocking pop, or a pop of several keys, that finds nothing is not compared. Nor is such a `SPOP`, `LMOVE` or `RPOPLPUSH` after a timer. An idle worker sends the same commands. Production's Redis is not followed. |  |
 | CLIENT-3, in part | A request that also writes a Redis key sees an earlier request's late write to it too soon, since its version would otherwise lose that write. If both sides write late, a longer delay through a recurring timer is not noticed ([design](late-redis-writes.md)). | `stores/late_redis_write_is_visible_to_writer.py` |
 | CLIENT-6, CLIENT-8, in part | Captures of earlier releases lack a stream's turns and the form of a gRPC error, and only the first 64 turns are recorded ([design](stream-turns.md)). | None |
 | GROUP-2 = TOKEN-7, in part | A cleared boolean inside JSON or a Redis value is found only by its name. A whole column is set to `true` only for a route's first three requests that read its table. |  |
@@ -70,7 +63,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | RELAY-6, in part | Calls below 10 ms and two-way streams get no delay, so a timeout that is too short for them matches. |  |
 | AUDIT-6, in part | After a change that the migrated schema refuses, as for a rename or a `CHECK`, the requests that use its table run on the snapshot, and all requests if the migration adds a trigger. A regression in a read that needs production's later rows can then match, as it can without a change log, where other sessions' inserts, counters and times are not shared. |  |
 | RACE-1, in part | The race check samples pairs in one partition. On a route with under 243 pairs, a race without a timer, call, statement or Redis write in its window must occur in a fifth of simultaneous overlaps. |  |
-| RACE-2 | A failover or a partition's division loses the pending race checks, so a race passes the gate on a route without two further requests ([the options](race-check.md#pending-checks-at-a-failover)). | `failover/failover_loses_race_check.py` |
 | M10, in part | A choice that is fixed for less than about a fifth of the requests can be missed. That share is estimated from the threshold, not measured. Requests before a finding stay matches. |  |
 | VALUE-2, in part | A code from too few values without a constant first or last character shows only after 22 repeats. |  |
 | MUTANT-8, in part | A field has one greatest distance for all requests. The bound on the ratio finds only a factor above 3, where the control stays within 1.5. |  |
@@ -81,17 +73,16 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | MUTANT-4 | Calls are compared without their order and their times. No recording says which calls depend on each other. | `comparison/call_sequence_matches.py` |
 | MUTANT-6 | The race check holds Redis writes only once, at the lock's `SET`, so a read and a write after an early unlock never overlap. | `concurrency/broken_redis_lock_passes_gate.py` |
 | MUTANT-11 | No metric of the gate counts a side's open database connections. | `database/connection_leak_passes_gate.py` |
-| REVIEW-12 = M9 = VALUE-1, in part | A wrong constant between random parts of varying length can match once the field's noise is known. | `a_wrong_constant_between_parts_of_varying_length_is_found_without_sampling` |
+| REVIEW-12 = M9 = VALUE-1, in part | A wrong constant between two random parts of varying length can match if it has under 4 bytes, or first differs after the field's first 1,024 draws. One round then suffices. | `a_short_wrong_constant_between_parts_of_varying_length_is_no_match` |
 | DURATION-1, in part | A constant whose change is at least 10 ms in some unit, and fits the sides' latencies (the virtual ones, unless `virtual_clock = false`), is taken as a duration (`diff/src/profile/duration.rs`). |  |
 | ROUTE-6, in part | A password hash is verified only for bcrypt, Argon2, Django's and Werkzeug's formats, without a pepper, and if the policy redacts the password. |  |
-| M15, VALUE-4, in part | Not compared: the number of context-free calls and of reads from a stub, such a read without `baggage` after a timer or at a start, and a signature other than AWS's over a random value. A replica in `addresses` accepts writes. | `a_replica_that_is_listed_in_addresses_refuses_writes` |
+| M15, VALUE-4, in part | Not compared: the number of context-free calls and of reads from a stub, such a read without `baggage` after a timer or at a start, and a signature other than AWS's over a random value. |  |
 | ROUTE-2, in part | The worker can verify only tokens whose key is a value of `environment`. A change between asymmetric keys, or keys in code or files, matches. | `a_change_between_two_unknown_signing_keys_is_a_mismatch` |
 | REFUSAL-1, in part | A request that waits for a timer before it responds can match despite a refused connection, if a job tries the same destination. The gate still fails. A refusal after the first timer counts as a late effect. |  |
 | EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too. |  |
 | TRIAL-4, in part | The gate has no limit for latency that is only waiting. Statements are not counted on a private database, or after a timer that follows the response. An increase behind a response cache is not confirmed. |  |
 | TIMERS-6 | In part: a 5xx status is cleared in a request that followed a reset of the clock if the reset causes the same status and body, even if it has a second cause. | None for this remainder |
-| TIMERS-1 | In part: `remove_surplus_job_runs` compares the rows of a start's write with a job's, but not the values or Redis keys. New since 19d0f66c. | None for this remainder |
-| TIMERS-2 = RECHECK-9, in part | A missing `ROLLBACK` passes the gate if the pool closes idle connections, and a job of the service also ends its transactions by disconnecting. Nothing says whose connection was closed. | `engine/disconnecting_job_hides_missing_rollback.py` |
+| TIMERS-2 = RECHECK-9, in part | On a private database, a missing `ROLLBACK` passes the gate if the pool closes idle connections, and a job also ends its transactions by disconnecting. Such a database reports no statements. |  |
 
 ## Sensitive values
 
