@@ -82,6 +82,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too. |  |
 | TRIAL-4, in part | The gate has no limit for latency that is only waiting. Statements are not counted on a private database, or after a timer that follows the response. An increase behind a response cache is not confirmed. |  |
 | TIMERS-6 | In part: a 5xx status is cleared in a request that followed a reset of the clock if the reset causes the same status and body, even if it has a second cause. | None for this remainder |
+| RETEST-8 | A response with the ID of another of the request's own transactions matches, as an outdated `xmin` does. | `comparison/outdated_row_version_matches.py` |
 | TIMERS-2 = RECHECK-9, in part | On a private database, a missing `ROLLBACK` passes the gate if the pool closes idle connections, and a job also ends its transactions by disconnecting. Such a database reports no statements. |  |
 
 ## Sensitive values
@@ -149,10 +150,9 @@ An empty cell means that no test shows what is open. Most causes were read from 
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| ADOPT-7 | A candidate that newly checks a token's constant prefix is blamed, because masking has changed the prefix. Inferred: `decide_verdict` (`diff/src/decision.rs`) suspects masking only if the control deviates. | `adoption/format_check_of_token_is_mismatch.py` |
+| ADOPT-7, in part | A candidate that newly checks a token's constant prefix is blamed, unless [masking keeps](../docs/masking.md#tokens) that prefix. The set is small, since a short word can be a name. |  |
 | ONBOARD-5, in part | Once production has applied the candidate's migration, the candidate reads tokens in each new column that the policy has no rule for, and can be blamed for them. Add those rules before the run. Nothing tells which columns only the candidate has read. | `runbook/applied_migration_fails_correct_candidate.py` |
-| ENGINE-4 | In part: a path that production's own version takes at random fails the gate if the control never takes it in the run, or by chance. | None for this remainder |
-| TOKEN-2 | A periodic Redis cleanup that finds nothing made 3 of 60 requests `not_reproduced` in one run. Unknown. It had been fixed, and came back with the branch engine. | `stores/redis_idle_cleanup_fails_own_version.py`, which fails now and then and is not listed |
+| ENGINE-4, in part | A path that production's own version takes at random fails the gate if the control takes it neither in the run nor in 512 further executions, or by chance. |  |
 | SQL-3, in part | The rows of an added trigger can appear twice for a write that was made while the change log had stopped. |  |
 | SQL-15, in part | In a private database, an added default or trigger sees the sandbox's clock for production's changes, and not the time of their commit. |  |
 | SQL-20, in part | Two partitions can draw the same value for shared rows if one request draws more than 256 from a sequence, or if their slot ranges differ much in size. |  |
@@ -161,26 +161,23 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | FAULT-9, in part | A request that is repeated more than 15 s later sees an update that only the candidate made in it. Older differences are folded, and only its inserts are left out. |  |
 | FAULT-19 | Under load and faults, a request seemed to run on a state with its own commit twice in 3,832 verdicts: a false mismatch just before a crash of production's database, and a doubled increment that was `state`. The cause is unknown. |  |
 | FAULT-14, in part | A read of an added table can be a mismatch if the copy of another session's write was dropped. |  |
-| SQL-12 | A branch's refusal, as of a temporary table, can open the service's circuit breaker, and another route then mismatches. `execute_with_fallback` (`replay/src/engine/fallback.rs`) keeps the process that got the error. | `sql/refusal_remains_in_serving_process.py` |
 | SQL-17, in part | A PL/pgSQL assignment of `CURRENT_TIMESTAMP` that directly follows a procedure's `COMMIT` gets the real time. |  |
 | PROTOCOL-7, in part | A difference that is caused by a wall clock that goes back or stands still is blamed, unless it is a 5xx status or a tie among one table's rows. Only those two are repeated on a forward-only or running clock. |  |
-| LIMIT-5 | `GETDEL` or `GETEX` in place of a deletion or renewal that depends on a read is a mismatch. A command that finds nothing is a write, and the conditional one is never sent. |  |
-| LIMIT-6 | A stored or sent duration that a new lock lengthens is reported as a race. Inferred: the race check compares it like any other value. |  |
+| LIMIT-5 | `GETDEL` or `GETEX` in place of a deletion or renewal that depends on a read is a mismatch. A command that finds nothing is a write, and the conditional one is never sent. [A fix was undone](bugs/retest-3-placeholder-hides-condition.md). | `stores/conditional_redis_write_is_mismatch.py` |
+| HISTORY-20, in part | After a session's write or its call was dropped, the candidate's read of a table that the control does not read is `not_reproduced`. |  |
+| LIMIT-6, in part | A stored or sent duration that a new lock lengthens by less than 10 ms is reported as a race. A count can change by as much. |  |
 | REVIEW-13 | A value in the candidate's memory that another session's request invalidates made 48 of 50 reads `not_reproduced`. Overlapping requests commit in another order than they respond, and the search for a state fills the caches of spare pairs ([the clock](capture-clock.md#order)). | `concurrency/added_cache_fails_gate_under_concurrency.py` |
 | CORE-1 | Without a change log, a candidate that skips an insert because its process remembers another session's row fails on that session's branch. All 30 requests were `not_reproduced`. The script passed with the two-stage engine. | `replay/other_sessions_cache_is_mismatch.py` |
 | TIMELINE-8, in part | A sum of an added column can be a mismatch if a row was evicted (above 32,768 rows), or if its writer was not copied and precedes the retained states. |  |
 | PATCH-1, in part | A request that uses the table of a refused change runs on the snapshot, so its reads of other sessions' later inserts get no conclusive verdict. A required column is still refused if it has a domain, or is a date or UUID that never had a default. |  |
 | CLOCKED-5, in part | A read can lack its route's first late write if production made that sooner than the serving pair's timer fires. That showed in 1 of 7 runs that tried to cause it, as one `not_reproduced` read, so it has no script ([the clock](capture-clock.md#late-writes-in-a-sessions-patch)). |  |
-| SAMPLE-1 | A list of random rows was `not_reproduced` in 2 of 180 simulated requests, when the sides differed in another field in each round. Many such requests are `nondeterministic`. |  |
+| SAMPLE-1, in part | A list of random rows is `not_reproduced` if both sides draw the same rows in another order, as in 1 of 720 simulated requests. |  |
 | REVIEW-14, in part | A duration that covers only a part of the sides' difference in speed, or that is constant and changes by less than 10 ms, needs a `generated` rule. |  |
 | ISSUER-4, RESTORE-4, in part | Calls to a stub that the candidate batches or samples are a mismatch unless the stub has `telemetry = true`, which their scripts now set. |  |
-| REDIS-1 | A value that only the candidate caches in Redis is a mismatch once a request of another partition has invalidated it. | `stores/redis_invalidation_in_other_partition.py` |
+| REDIS-1, in part | A value that only the candidate caches in Redis is a mismatch if another session's request has invalidated it and was not copied. |  |
 | RECHECK-11, in part | A candidate that starts to buffer the answers of a two-way gRPC stream is a mismatch, even if no client waited for them. A capture shows order, not cause. | None |
 | RECHECK-13 | A version that delays a random share of its writes past its response mismatches itself in the session's next reads. Inferred: the candidate's one draw becomes the session's state. New since 19d0f66c, from the fixes of CLIENT-2 and CLIENT-3. | `background/randomly_delayed_write_fails_own_version.py` |
-| CLIENT-14, in part | A random choice that a session stores in Redis and reads again can be a mismatch of production's own version. Each side keeps its own draw ([why](bugs/recheck-15-random-redis-value.md)). | `stores/stored_random_choice_fails_own_version.py --redis` |
-| PROTOCOL-13, in part | A Redis key whose random part has several underscores can still make production's own version `not_reproduced`, as 1 of 72 requests was in one run. The key's template kept that part. | `protocols/redis_random_key_fails_own_version.py`, which fails now and then and is not listed |
-| PROTOCOL-11, in part | The sides' IDs of a Redis stream entry can differ by 1 ms, which made 1 of 20 delayed BullMQ jobs `not_reproduced` in one run. It is not diagnosed, and may be new since 18e141cc. | `protocols/bullmq_delayed_job_fails_own_version.py`, which fails now and then and is not listed |
-| XID-1 | `xmin` in a response, or `txid_current()` in an update or a response, differs between the sides. Only an inserted transaction ID is mapped. | `database/transaction_id_in_response_is_blamed.py` |
+| XID-1, in part | `xmin` in a response differs between the sides if the change log or a patch wrote the row, and so does any transaction ID on a private database. Add an `ignore` rule. |  |
 | F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. It did not reproduce: a response with 4,096 such choices was inconclusive in three runs. With 16,384, one run did not finish in 240 s. |  |
 
 ## Missing verdicts
@@ -190,6 +187,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | B7 | Without a change log, nothing supplies a dropped copy's rows, so the rest of its session is `session_gap`. | `replay/known_b7_h1_session_gaps.py` |
 | B5, in part | A masked session token has another hash, which is repaired only if the login is among the session's captures. No masking action covers digests. | `verdicts/hashed_token_of_earlier_login_is_inconclusive.py` |
 | B12 | No state reproduces a request with another's commit between its transactions. File times stay real. | `verdicts/commit_between_transactions_is_inconclusive.py` |
+| HISTORY-19, in part | A candidate that starts to read a Redis key gets `state` while the snapshot's value of that key is outdated. |  |
 | POLL-1 | An executor has one request in flight, so a long poll that only another request can end, through the process's memory, is `control_failed`. | `long_polls_that_only_another_request_ends_match` |
 | DRAFT-2 | An HTML page that mixes kept values with tokens is `masking` under a draft, as is pretix's shop page. The trial of `setup` cannot repair a request that is not repeatable, and is skipped above 1 GiB. |  |
 | WIRE-4, in part | A context-free recording is not found by its route if an earlier release saved it, or if the search of tiered objects takes over 5 s. |  |
@@ -201,7 +199,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | WEB-10, in part | An example shows a token tokenized again if only the snapshot or another request has it. | `an_example_shows_the_token_that_only_the_snapshot_has` |
 | ENDURANCE-2, in part | Dropping partitions with over 100,000 rows, or replacing a view, a function or a policy, ends the change log until the next generation. Renames, rewrites, other column types and the truncation of one partition reload that server. |  |
 | SQL-7 = ENGINE-18, in part | A request whose rows tie only on the frozen clock of the database or the service is `clock`, and no match. The running clock only shows that the difference needs the frozen one. |  |
-| REPORTED-2 | A JSON-RPC client that numbers its calls in each process, and checks the number in the answer, gets no verdict. The recorded answer has production's number. |  |
 | REPORTED-4 | Half of the responses that echo a tokenized gRPC `float` differ from production, and are inconclusive. The token has more digits than a `float` holds. |  |
 | PUBLIC-13, in part | A draft tokenizes the whole last segment of `/items/7;jsessionid=ID`, so that request gets no verdict. A segment has only one parameter. |  |
 | RECOVERY-1, unverified | After three kills of the worker, 344 of 844 verdicts of django-oscar were inconclusive, and that run has not been repeated. One cause of such verdicts is [fixed](bugs/recovery-1-measurement-not-due.md), and the promise check has not confirmed that it was the only one. |  |
@@ -222,7 +219,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | FLEET-4 | A run with a database does not scale to 96 partitions: the fleet's checkout reached 2,950 verdicts/s on 24 workers. Partitions of a live run are never merged, and those of a saved range are never divided. Verdicts wait for the slowest partition, and each partition reads every commit's attachments ([the measurements](where-time-goes-fleet.md)). |  |
 | HELD-1, unverified | One of three replays of the example checkout once committed nothing for 10 s. Its likely cause, a long session that the cost gate repeated, is bounded now, but the stall was never reproduced. An increase of CPU time that needs over 256 earlier requests in memory is no longer confirmed. |  |
 | CORE-3, in part | With `tier_after` below `idle_timeout`, a live run waits while the object store is down if a session continues from a tiered span, or the leader has restarted since. The objects' key buckets are kept only in memory. |  |
-| APPS-1, in part | Celery's heartbeat no longer stalls a run. But it, or another periodic write of the worker, can land in a request on one side or with another load average. That made 2 of 368 pretix requests `not_reproduced`, which fails its own gate. |  |
+| APPS-1, in part | Celery's heartbeat no longer stalls a run. But it, or another periodic write of the worker, can land in a request on one side or with another load average. That made 2 of 368 pretix requests `not_reproduced`, which fails its own gate. The [fix of TOKEN-2](bugs/token-2-job-during-request.md) may cover it, but pretix was not run again. |  |
 | APPS-2, in part | A repeated session uses each earlier request's first view, not its accepted one. If a service has cached a wrong key from that, each attempt of a later search can restart a pair. `rule_out_stale_session` works on Vendure, but has no test. |  |
 | APPS-3, unverified | Vendure finishes 441 requests, at 0.9 to 2.5 verdicts/s on four shared cores. The run with 3,000 requests that did not finish has not been repeated. A first mismatch still delays all later verdicts while its pairs start. |  |
 | REPEAT-2, in part | After a failover, each request whose control does not reproduce production at first still repeats all earlier requests of its session, without a budget. |  |
