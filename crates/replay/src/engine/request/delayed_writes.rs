@@ -15,16 +15,25 @@ use crate::routes::hash_value;
 
 /// Equal versions give one side the delay this often in a row once in 65,536 times.
 const CONFIRMATION_COUNT: usize = 16;
-/// That confirms a delay of about a sixth of the executions.
+/// The other side's delay of a twentieth of its writes shows in 99% of such checks.
 const MAX_EXECUTION_COUNT: usize = 96;
-/// A route's further delays count without a check once this many were confirmed, and none was not.
+/// A route's further delays count without a check once it has had this many, unless both sides have had one.
 const TRUSTED_COUNT: u8 = 3;
 
-/// What the checks of one route have shown.
+/// How many delayed writes each side has had on one route.
 #[derive(Default)]
-pub(super) struct DelayChecks {
-    confirmed_count: u8,
-    has_unconfirmed_delay: bool,
+pub(super) struct DelayCounts([u8; 2]);
+
+impl DelayCounts {
+    /// Returns the count of `side`.
+    fn add_delay(&mut self, side: Side) -> u8 {
+        self.0[side as usize] = self.0[side as usize].saturating_add(1);
+        self.0[side as usize]
+    }
+
+    fn is_one_sided(&self) -> bool {
+        self.0.contains(&0)
+    }
 }
 
 /// Returns the hashes of the tables and Redis keys that `side` has written promptly, and of those that it has written late.
@@ -47,25 +56,22 @@ fn list_delayed_targets(execution: &Execution, [side, other]: [Side; 2]) -> Hash
 }
 
 impl RequestReplay<'_> {
-    /// Gives both sides of `best` the same delays, unless further executions confirm that only one side has them.
+    /// Gives both sides of `best` the same delays, if further executions show that both can have them.
     pub(super) async fn check_delayed_writes(&self, best: &mut Outcome) -> Result<(), ReplayError> {
         if best.execution.last_effect_delay.is_zero() {
             return Ok(());
         }
         for sides in [[Side::Candidate, Side::Control], [Side::Control, Side::Candidate]] {
             let targets = list_delayed_targets(&best.execution, sides);
-            let is_trusted = self.use_dependence(|it| {
-                it.delays.confirmed_count >= TRUSTED_COUNT && !it.delays.has_unconfirmed_delay
-            });
-            if targets.is_empty() || is_trusted {
+            let is_trusted = || {
+                self.use_dependence(|it| {
+                    it.delays.add_delay(sides[0]) > TRUSTED_COUNT && it.delays.is_one_sided()
+                })
+            };
+            if targets.is_empty() || is_trusted() {
                 continue;
             }
-            let is_confirmed = Box::pin(self.confirm_delay(best, sides, &targets)).await?;
-            self.use_dependence(|it| {
-                it.delays.confirmed_count = it.delays.confirmed_count.saturating_add(1);
-                it.delays.has_unconfirmed_delay |= !is_confirmed;
-            });
-            if !is_confirmed {
+            if !Box::pin(self.confirm_delay(best, sides, &targets)).await? {
                 best.execution.candidate_write_delays.clear();
                 share_delays(&mut best.execution.keys);
                 break;
@@ -74,7 +80,8 @@ impl RequestReplay<'_> {
         Ok(())
     }
 
-    /// Whether the first of `sides` keeps delaying `targets`, and the second never does.
+    /// Whether only the first of `sides` delays `targets`. A delay that does not recur may need the serving process's
+    /// memory, so it counts unless the route has had one on both sides.
     async fn confirm_delay(
         &self,
         best: &Outcome,
@@ -85,6 +92,7 @@ impl RequestReplay<'_> {
         for _ in 1..MAX_EXECUTION_COUNT {
             let execution = self.execute_again(&best.view, 0, AllowedHistory::Any).await?;
             if !list_targets(&execution, sides[1])[1].is_disjoint(targets) {
+                self.use_dependence(|it| it.delays.add_delay(sides[1]));
                 return Ok(false);
             }
             delay_count +=
@@ -93,6 +101,6 @@ impl RequestReplay<'_> {
                 return Ok(true);
             }
         }
-        Ok(false)
+        Ok(self.use_dependence(|it| it.delays.is_one_sided()))
     }
 }
