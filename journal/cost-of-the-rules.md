@@ -15,7 +15,7 @@ The method is that of [the first table](where-time-goes.md): release builds, 32 
 
 No run had a false verdict.
 
-- **`checkout` is 26% slower at the median, and the cause is unknown.** It ends after 45 to 49 s instead of 32 to 36 s. Its counts of first executions, rounds and race trials are the same, and first
+- **`checkout` is 26% slower at the median.** It ends after 45 to 49 s instead of 32 to 36 s. Its counts of first executions, rounds and race trials are the same, and first
   executions take 185 to 203 s instead of 167 to 183 s in all. So most of the loss is probably a wait, which these runs did not print. It uses a copied snapshot, where
   differences are now logged and read too, so that is the first place to look.
 - **`orders` is 10% slower.** It has about 750 executions for searches, which were not among its six largest kinds of work before. Its inconclusive verdicts are gone.

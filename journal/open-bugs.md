@@ -26,7 +26,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | RECHECK-2, in part | A wrong value on a random path can pass if that path occurs in under about 0.5% of the requests, or if the value is random too. It needs three equal samples of each side in 768 executions ([the design](evidence.md#values-on-a-rare-path)). |  |
 | ENGINE-13 | In part: with several partitions, a new Redis cache that serves another session's value is `state` if the key is older than 15 s, or if the control uses a provider or Redis. The gate allows 10% of those. | None for this remainder |
 | OPERATOR-3, in part | A table that is created and filled under the name of a dropped one, and renamed before the follower sees it, lacks those rows. The changes of that name are skipped. Read from the code. |  |
-| STALL-1 = RECHECK-14 | Requests run on earlier rows during a stall of the change log that outlasts `replay.max_lag`, as after a promotion of the source beside its primary. The sign-off lists them, but the gate passes if other requests had their states. Replay the range after the stall. | `faults/regression_during_stall_passes_gate.py` |
 | ADOPT-6, in part | A wrong value inside a random number, or a random value of under 8 bytes, is not read back. Nor is one in a session's rows before its newest 1,024 with own values. `find_own_column` (`own_rows.rs`) and `MAX_ROW_COUNT` (`own_identifiers.rs`). |  |
 | SQL-13, in part | Rows that are inserted in the wrong order match if their key is `GENERATED ALWAYS`, if the read also returns newer rows, or if only a write depends on the order. `try_key_order` (`request/own_values.rs`) gives only reads unused keys in each side's order. |  |
 | ADOPT-1, in part | A value that follows from a session's random cookie or Redis key is checked only for its format. Its first requests can be inconclusive. `find_drawn_fields` (`request/own_values.rs`) learns it only once the sides differ. |  |
@@ -141,7 +140,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | LIMIT-9 | An intact session that begins within `idle_timeout` after a purged range is dropped as `overlay_lost`. Nothing shows that it had no earlier request. |  |
 | SQL-18, in part | In an `SQL_ASCII` database, a session's patch has escaped text in place of bytes that are not UTF-8. The worker escapes the bytes that a branch reports. |  |
 | REPEAT-1, in part | Once a repeated session has needed the rows of its requests older than 15 s, because the service remembers their keys, the partition's repeated sessions have an append to a text twice, and a row that only the candidate inserts. `undo_writes_of_production` (`replay/src/engine/request/references.rs`) takes back only inserts and numbers. |  |
-| LOGEND-1, in part, RECHECK-6 | A row that a session inserts after the change log has ended is looked up by its values at the insert. If several such rows with equal foreign keys have been updated since, none fits, and the rest of the session is `state`. `choose_row` (`replay/src/engine/restoration/resolver.rs`) ignores the session's own later updates. | `faults/session_is_inconclusive_after_reload.py` |
+| LOGEND-1, RECHECK-6, in part | A row that a session inserts after the change log has ended is looked up by its values after the logged updates. If several such rows with equal foreign keys have had updates without a difference, none fits, and the rest of the session is `state`. |  |
+| HISTORY-11, HISTORY-12, in part | A Redis key is logged only if the sides differ in it and it has at most 256 KiB (`replay/src/engine/keys/differences.rs`). A larger one is lost at a move to a newer generation. An equal one that a repetition derives from doubled rows is `state`. |  |
 | MOVE-3 | The updates that sessions share without a change log are not logged, so both sides lack them after a failover. With a migration or a rule, an engine whose change log has ended, or that has none, reads all commits since then before its first request. |  |
 | B3 | Timestamps of two hosts are ordered only within their clock errors, which grow under overload. | `requests_of_two_hosts_are_ordered_despite_asymmetric_delays` |
 | B4, in part | A session with a rotated cookie has a gap after a sole gateway's restart, after more than 8 rotations behind several gateways, and if its login was not copied (`sample_ratio` below 1 samples each cookie separately). The UI's session page and `capture export --session` show one cookie's requests. |  |
@@ -159,7 +159,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | SQL-8, in part | In a table without a primary key, the former version of a row with a value in an added column returns after a writer that is not replayed has changed it. | `sql/keyless_patched_row_is_inserted_again.py` |
 | FAULT-10, in part | If a migration draws random values that are neither UUIDs nor generated keys, a session's patch refers to other values after a restart or on another worker. `find_migrated_values` (`replay/src/engine/request/references.rs`) looks up only those types. |  |
 | FAULT-9, in part | A request that is repeated more than 15 s later sees an update that only the candidate made in it. Older differences are folded, and only its inserts are left out. |  |
-| FAULT-19 | Under load and faults, a request seemed to run on a state with its own commit twice in 3,832 verdicts: a false mismatch just before a crash of production's database, and a doubled increment that was `state`. The cause is unknown. |  |
+| HISTORY-23, in part | The candidate's memory keeps a write that failed in production. Only that session's reads are excused, so another session's is a mismatch. Read from the code (`check_remembered_write`). |  |
 | FAULT-14, in part | A read of an added table can be a mismatch if the copy of another session's write was dropped. |  |
 | SQL-17, in part | A PL/pgSQL assignment of `CURRENT_TIMESTAMP` that directly follows a procedure's `COMMIT` gets the real time. |  |
 | PROTOCOL-7, in part | A difference that is caused by a wall clock that goes back or stands still is blamed, unless it is a 5xx status or a tie among one table's rows. Only those two are repeated on a forward-only or running clock. |  |
@@ -176,7 +176,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ISSUER-4, RESTORE-4, in part | Calls to a stub that the candidate batches or samples are a mismatch unless the stub has `telemetry = true`, which their scripts now set. |  |
 | REDIS-1, in part | A value that only the candidate caches in Redis is a mismatch if another session's request has invalidated it and was not copied. |  |
 | RECHECK-11, in part | A candidate that starts to buffer the answers of a two-way gRPC stream is a mismatch, even if no client waited for them. A capture shows order, not cause. | None |
-| RECHECK-13 | A version that delays a random share of its writes past its response mismatches itself in the session's next reads. Inferred: the candidate's one draw becomes the session's state. New since 19d0f66c, from the fixes of CLIENT-2 and CLIENT-3. | `background/randomly_delayed_write_fails_own_version.py` |
+| RECHECK-13, in part | A random delay of under about 2% of the writes can be blamed until the control has had one too. It cannot be told from a delay that needs the serving process's memory. |  |
 | XID-1, in part | `xmin` in a response differs between the sides if the change log or a patch wrote the row, and so does any transaction ID on a private database. Add an `ignore` rule. |  |
 | F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. It did not reproduce: a response with 4,096 such choices was inconclusive in three runs. With 16,384, one run did not finish in 240 s. |  |
 
@@ -307,7 +307,7 @@ Testers (models) saw these once or read them from the code. No script reproduces
 - An old disk, a lagging replica and a slow one may together seal a change log short. `ImageCache` keeps the path of a lost disk.
 - Reads by a Relay ID or a UUID's prefix were inconclusive. A wrong fee for a randomly chosen zone matched 14 of 14 times.
 - A migration from `timestamp` to `timestamptz` makes each write of a fixed time a mismatch. A reserved key can overflow a candidate's `varchar(12)`.
-- A session that was shed appears to resume after a failover, without its dropped requests.
+-
 - A service with KafkaJS 2.2.4, which has a permanent timer of 1 ms, made no progress for 136 s.
 - A name has other tokens in NFD than in NFC. Some IPv6 tokens have a leading zero, which `inet` removes.
 - A controller that fails during `run stop` may skip the last flush of effects.
