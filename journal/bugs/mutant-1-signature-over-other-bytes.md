@@ -8,3 +8,5 @@
 - **Remains:** Signed content other than `BODY` and `TIME.BODY`, or a key that is not in `environment` as text, is still compared as text.
 - **Cost:** Up to three HMACs for each variable, in calls that have such a header.
 - **Test:** `a_signature_must_be_valid_for_its_own_bytes`, `a_signature_verifies_only_with_its_secret_and_its_bytes`, `tests/cases/comparison/signature_over_other_bytes_matches.py`
+- **A bug in the first fix (RETEST-21),** found by another tester (a model): only the first valid signature was marked, so two of them in another order mismatched. All are marked now.
+  Test: `tests/cases/comparison/reordered_signature_headers_mismatch.py`

@@ -10,3 +10,5 @@
 - **Cost:** No execution. A candidate that moves a reading across a wait, adds a fraction of a second and truncates the sum, can mismatch.
 - **Test:** `a_time_that_is_not_from_the_clock_has_no_tolerance`, `equal_waits_explain_another_second_only_if_one_has_ended`, and `constant_time_off_by_one_matches.py` and `rounded_large_id_matches.py` in `tests/cases/comparison`.
   In `times.rs`, production had the control's reading to the microsecond, which no two clocks give. It now has other microseconds.
+- **A bug in the first fix (RETEST-22),** found by another tester (a model): the clock less 730 days was taken for a constant, so a candidate that read the clock after its call mismatched in 4 of 12 requests.
+  An old time now counts only if it is no multiple of 15 minutes away from the clock. Test: `a_time_matches_within_the_longer_duration_and_one_unit`, `derived_time_after_call_mismatches.py`

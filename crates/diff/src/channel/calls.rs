@@ -87,7 +87,7 @@ struct Call<'a> {
     tree: Value<'a>,
     /// The headers of each attempt, without the idempotency key.
     attempt_headers: Vec<Value<'a>>,
-    /// The value of [`VERIFIED_SIGNATURE`] in each attempt that has it.
+    /// The values of [`VERIFIED_SIGNATURE`] in all attempts.
     verified_signatures: Vec<&'a [u8]>,
     /// Whether every attempt failed in a way that invites a retry.
     has_failed: bool,
@@ -215,11 +215,12 @@ fn fold_retries<'a>(
         let original = original.filter(|call| {
             key.is_some() || (call.has_failed && (may_repeat || !call.is_uncertain))
         });
-        let signature = request.headers.get(VERIFIED_SIGNATURE);
+        let signatures =
+            request.headers.iter().filter(|it| it.0 == VERIFIED_SIGNATURE).map(|it| it.1);
         match original {
             Some(call) => {
                 call.attempt_headers.push(build_attempt_headers(request));
-                call.verified_signatures.extend(signature);
+                call.verified_signatures.extend(signatures);
                 call.has_failed &= has_failed;
                 call.is_uncertain |= is_uncertain;
             }
@@ -232,7 +233,7 @@ fn fold_retries<'a>(
                     request,
                     tree,
                     attempt_headers,
-                    verified_signatures: Vec::from_iter(signature),
+                    verified_signatures: Vec::from_iter(signatures),
                     has_failed,
                     is_uncertain,
                 });

@@ -23,6 +23,8 @@ fn a_time_matches_within_the_longer_duration_and_one_unit() {
         (r#""2027-03-05T18:20:00.021Z""#, r#""2027-03-05T18:19:59.991Z""#),
         (r#""2027-03-05T18:20:00Z""#, r#""2027-03-05T18:19:59Z""#),
         (r#""2027-03-05T18:20:00.000Z""#, r#""2027-03-05T18:19:59.000Z""#),
+        // The clock less two years.
+        (r#""2025-01-07T12:00:00Z""#, r#""2025-01-07T12:00:01Z""#),
         (r#""00:00:00.021""#, r#""23:59:59.991""#),
         (&later_ms, &earlier_ms),
     ] {
@@ -77,7 +79,7 @@ fn a_time_that_is_not_from_the_clock_has_no_tolerance() {
     let id = CAPTURE_UNIX_MS * 1_000_000 + 77;
     for (control, candidate) in [
         (id.to_string(), (id - 77).to_string()),
-        (r#""2020-01-31T23:59:59Z""#.into(), r#""2020-02-01T00:00:00Z""#.into()),
+        (r#""2020-01-31T23:49:59Z""#.into(), r#""2020-01-31T23:50:00Z""#.into()),
     ] {
         assert_eq!(describe_times(&control, &candidate), "mismatch; body.at changed", "{control}");
     }

@@ -14,7 +14,7 @@ const ALGORITHMS: [hmac::Algorithm; 3] =
     [hmac::HMAC_SHA256, hmac::HMAC_SHA512, hmac::HMAC_SHA1_FOR_LEGACY_USE_ONLY];
 const NAME_PARTS: [&str; 2] = ["hmac", "signature"];
 
-/// Adds the header [`VERIFIED_SIGNATURE`] to `call`, which must be as it was sent, if one of `secrets` has signed it.
+/// Adds a header [`VERIFIED_SIGNATURE`] to `call`, which must be as it was sent, for each signature by one of `secrets`.
 pub(super) fn mark_verified_signature<'a>(
     call: &mut Request,
     secrets: impl Iterator<Item = &'a str>,
@@ -25,28 +25,29 @@ pub(super) fn mark_verified_signature<'a>(
     if values.is_empty() {
         return;
     }
-    let mut marks = secrets.filter_map(|secret| {
-        let signature =
-            values.iter().find_map(|value| find_signature(value, &call.body, secret))?;
-        Some(format!("{signature} {:016x}", xxh3_64(secret.as_bytes())))
-    });
-    if let Some(mark) = marks.next() {
+    let mut marks = Vec::new();
+    for secret in secrets {
+        let signatures = values.iter().flat_map(|value| list_signatures(value, &call.body, secret));
+        marks.extend(signatures.map(|it| format!("{it} {:016x}", xxh3_64(secret.as_bytes()))));
+    }
+    for mark in marks {
         call.headers.push(VERIFIED_SIGNATURE, mark.as_bytes());
     }
 }
 
-/// Returns the part of a header's `value` that is the HMAC of `body` with `secret`. If `value` has the
+/// Returns each part of a header's `value` that is an HMAC of `body` with `secret`. If `value` has the
 /// parameter `t=TIME`, the signed content starts with `TIME.`.
-fn find_signature(value: &str, body: &[u8], secret: &str) -> Option<String> {
+fn list_signatures(value: &str, body: &[u8], secret: &str) -> Vec<String> {
     let time = value.split(',').find_map(|part| part.trim().strip_prefix("t="));
     let prefix = time.map(|time| format!("{time}.")).unwrap_or_default();
-    ALGORITHMS.into_iter().find_map(|algorithm| {
+    let signatures = ALGORITHMS.into_iter().filter_map(|algorithm| {
         let mut context = hmac::Context::with_key(&hmac::Key::new(algorithm, secret.as_bytes()));
         context.update(prefix.as_bytes());
         context.update(body);
         let tag = context.sign();
         [hex::encode(tag), BASE64_STANDARD.encode(tag)].into_iter().find(|it| value.contains(it))
-    })
+    });
+    signatures.collect()
 }
 
 #[cfg(test)]
