@@ -11,7 +11,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 |---|---|---|
 | L1, in part | Without the VMClock generation counter, a restored node that is still running, or that meets a running stale replica, votes with an old disk. The counter was tested with a file, on no hypervisor. Two lost disks and `--trust-disk` can lose entries too. |  |
 | RUNBOOK-4, in part | `teardown` on a former snapshot host drops the slot if production has written no WAL since the takeover, the later node is stopped, and the log nodes do not answer. That ends the change log. The host's files and the slot are then as if nobody had taken over. |  |
-| DROP-1, in part | If a partition, or a table or column with a composite type, is dropped while the snapshot node is down or behind, the change log can lack its last changes. Those drops are not [deferred](deferred-steps.md). |  |
+| DROP-1, in part | If a partition, a table or column with a composite type, or one whose migration reuses a dropped name, is dropped while the snapshot node is down or behind, the change log can lack its last changes. Those drops are not [deferred](deferred-steps.md). |  |
 | OPERATOR-10, in part | If a partition is dropped during a failover to another snapshot host, a worker on the former host ends the change log. A generation follows within `min_interval`. Only the successor logs the deletion of its rows. |  |
 | OPERATOR-11, in part | A restart of a source standby without a physical slot can end the change log. `doctor` names the missing setting. [No fix is possible](limits-of-following.md). | `runbook/standby_restart_loses_slot.py` checks the warning and the gate |
 | RUNBOOK-10, in part | A restore of the log loses production's states between the backup and the next generation, if only a former snapshot node had them. `status` reports that. [No fix is possible](limits-of-following.md). |  |

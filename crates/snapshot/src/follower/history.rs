@@ -54,6 +54,10 @@ pub(super) struct Transition {
 }
 
 impl Transition {
+    pub(super) fn list_deferred_drops(&self) -> BTreeSet<Step> {
+        self.deferred_steps.iter().filter(|it| !matches!(it, Step::AddEntry(..))).cloned().collect()
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.deferred_steps.is_empty()
             && self.added_columns.is_empty()

@@ -55,8 +55,12 @@ impl DatabaseStream {
             self.builder.record_violation(reason);
         }
         loop {
+            let previous_steps = self.abandoned_steps.clone();
             match Box::pin(self.try_migration(conflict.clone())).await {
-                Err(SnapshotError::Diverged(reason)) if self.builder.record_violation(&reason) => {}
+                Err(SnapshotError::Diverged(reason)) if self.builder.record_violation(&reason) => {
+                    self.abandoned_steps = previous_steps;
+                }
+                Err(SnapshotError::Diverged(_)) if self.abandoned_steps != previous_steps => {}
                 result => return result,
             }
         }
@@ -209,9 +213,7 @@ impl DatabaseStream {
             SchemaConflict::Mismatch(reason) => reason,
         };
         // The change may be of a table or column that production has dropped since.
-        let steps = history.transition.deferred_steps.iter();
-        self.abandoned_steps =
-            steps.filter(|it| !matches!(it, Step::AddEntry(..))).cloned().collect();
+        self.abandoned_steps = history.transition.list_deferred_drops();
         match self.abandoned_steps.is_empty() {
             true => Err(SnapshotError::Diverged(reason)),
             false => Ok(()),
@@ -311,7 +313,12 @@ impl DatabaseStream {
             }
             // An index can take hours to build, and an open snapshot holds back production's vacuum.
             view.client.batch_execute("COMMIT").await.describe_sql("end a transaction")?;
-            self.execute_migration(&migration, &script, history).await?;
+            let result = self.execute_migration(&migration, &script, history).await;
+            // A new object can have the name of one whose drop is deferred.
+            if let Err(SnapshotError::Diverged(_)) = result {
+                self.abandoned_steps.extend(history.transition.list_deferred_drops());
+            }
+            result?;
         }
         let state = &mut self.state;
         file_nodes.extend(state.file_nodes.iter().filter(|(oid, _)| {
@@ -352,6 +359,13 @@ impl DatabaseStream {
                 "the change log ends, because production has replaced a view, a function or a policy"
             );
             self.applier.end_log();
+        }
+        let steps = &self.state.history.transition.deferred_steps;
+        let is_passed =
+            |oid: &u32| self.has_passed_catalog() && steps.contains(&Step::DropTable(*oid));
+        if !migration.dropped_tables.keys().all(is_passed) {
+            // The log lacks their remaining changes. A reader that has those from the previous writer ends it.
+            self.applier.log_migration("");
         }
         self.remove_partition_rows(migration).await?;
         self.target.execute_migration(script).await.map_err(|error| match error {

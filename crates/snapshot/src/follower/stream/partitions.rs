@@ -23,7 +23,7 @@ const MAX_REMOVAL_LAG: Duration = Duration::from_secs(10);
 impl DatabaseStream {
     /// Logs the deletion of the rows of each dropped partition, which leave their root without a row change.
     pub(super) async fn remove_partition_rows(&mut self, migration: &Migration) -> Result<()> {
-        let (mut changes, mut is_marked) = (Vec::new(), false);
+        let mut changes = Vec::new();
         for table in
             migration.dropped_tables.values().filter(|it| it.is_partition() && it.has_storage)
         {
@@ -35,10 +35,6 @@ impl DatabaseStream {
             };
             let has_root =
                 migration.dropped_tables.values().all(|other| other.name != table.root_name);
-            if has_root && !std::mem::replace(&mut is_marked, true) {
-                // The log lacks its remaining changes. A reader that has those from the previous writer ends it.
-                self.applier.log_migration("");
-            }
             if has_root && table.partition_key.iter().any(is_masked) {
                 return Err(to_divergence(format_args!(
                     "masking has moved the rows of {}",
