@@ -6,8 +6,10 @@
 
 **Cause.** `id` replaced `number` for 13 or more digits, and admitted everything.
 
-**Fix.** `id` admits what `label` does. A draft writes it only for 14 to 16 digits, the lengths at which bare digits are taken for cards, and lists the field in a decision.
+**Fix.** `id` admits what `label` does. A draft writes it only for 14 to 16 digits, the lengths at which bare digits are taken for cards, if a sampled ID also starts like a card or a phone number, and lists the field in a decision.
 
-**Tests.** `public/drafted_id_type_keeps_any_text.py`, `no_type_keeps_a_name_or_an_address_of_common_words`.
+**Tests.** `public/drafted_id_type_keeps_any_text.py`, `no_type_keeps_a_name_or_an_address_of_common_words`, `a_draft_masks_a_card_in_a_field_whose_long_identifiers_cannot_be_cards`.
 
-**Cost.** Masking algorithm version 7. A card in a field whose IDs have such a length is still stored.
+**Cost.** Masking algorithm version 7.
+
+**Limit.** One in ten IDs with a card's prefix and length also has its checksum, so nothing tells a card in such a field from an ID. Tokenizing the decision hides both.

@@ -10,6 +10,6 @@
 
 **What failed.** Doing that for every kept `hstore` tokenized the fields of policies that have no such rule. `a_logged_row_equals_the_same_write_of_a_service_on_the_system_release` showed it.
 
-**Limit.** A wildcard rule for the fields of a kept `hstore` is still ignored.
+From algorithm 8 on, a wildcard rule that selects a field counts too, and so does `tokenize_keys`.
 
-**Test.** `public/kept_hstore_ignores_field_rules.py`.
+**Test.** `public/kept_hstore_ignores_field_rules.py`, `a_kept_hstore_obeys_a_wildcard_rule_for_its_fields`.

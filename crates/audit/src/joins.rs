@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
 
 use heck::ToSnakeCase;
-use shadowtee_masking::{Action, has_sensitive_value};
+use shadowtee_masking::{Action, has_sensitive_value, is_uuid};
 
 /// Shorter values, such as small integers, coincide by chance.
 const MIN_VALUE_LENGTH: usize = 8;
@@ -55,6 +55,11 @@ fn is_instant(value: &str) -> bool {
         )
 }
 
+/// Whether `value` is a UUID that no two fields share by chance, unlike the nil UUID or a fixture's.
+fn is_random_uuid(value: &str) -> bool {
+    is_uuid(value) && !value.contains("0000-")
+}
+
 /// Returns the name by which the field at `keys` is joined, such as `order_id` for `orders.id`.
 pub fn get_identifier_name(keys: &[String]) -> Option<String> {
     Some(match keys {
@@ -94,13 +99,18 @@ impl<Field: Clone + Ord> JoinIndex<Field> {
         &self,
         get_action: impl Fn(&Field) -> Action,
     ) -> Vec<BrokenJoin<'_, Field>> {
-        let mut shared_counts = BTreeMap::<_, usize>::new();
-        for pair in self.by_value.values().flat_map(|fields| list_pairs(fields, &get_action)) {
-            *shared_counts.entry(pair).or_default() += 1;
+        // For each pair: the number of shared values, and whether one of them is a random UUID.
+        let mut shared_counts = BTreeMap::<_, (usize, bool)>::new();
+        for (value, fields) in &self.by_value {
+            for pair in list_pairs(fields, &get_action) {
+                let (count, has_uuid) = shared_counts.entry(pair).or_default();
+                *count += 1;
+                *has_uuid |= is_random_uuid(value);
+            }
         }
         let by_value = (shared_counts.into_iter())
-            .filter(|(_, count)| *count >= MIN_SHARED_VALUE_COUNT)
-            .map(|(pair, count)| (pair, Evidence::SharedValueCount(count)));
+            .filter(|&(_, (count, has_uuid))| count >= MIN_SHARED_VALUE_COUNT || has_uuid)
+            .map(|(pair, (count, _))| (pair, Evidence::SharedValueCount(count)));
         let by_identifier = self.by_identifier.iter().flat_map(|(name, fields)| {
             let pairs = list_spanning_pairs(fields, &get_action);
             pairs.into_iter().map(|pair| (pair, Evidence::Identifier(name)))

@@ -26,7 +26,7 @@ pub use database::DatabaseSample;
 pub use editing::append_rule;
 pub use sample::{Sample, read_har, read_openapi};
 pub use scan::{Leak, Scanner};
-pub use setup::{complete_config, list_variables};
+pub use setup::{complete_config, link_sessions, list_variables};
 pub use suggest::{PolicyDraft, draft_policy, suggest_policy};
 
 /// An input that cannot be used.

@@ -8,13 +8,19 @@ use base64::engine::general_purpose::STANDARD;
 use ring::aead::{Aad, LessSafeKey, NONCE_LEN, Nonce};
 
 use crate::Key;
-use crate::names::{is_common_name, is_dictionary_name, is_state_phrase};
+use crate::names::{is_common_name, is_dictionary_name, is_secret_name, is_state_phrase};
+use crate::sensitivity::is_listed;
 use crate::signature::encryption::create_key;
+use crate::vocabulary::split_name_words;
 
 /// Starts an encrypted value, and names its format version. Runs of earlier releases have none.
 pub(crate) const PREFIX: &str = "shadowtee-encrypted-v1:";
 /// A shorter value occurs in a service's output by chance.
 const MIN_HIDDEN_LENGTH: usize = 8;
+/// The same, for a variable that is named like a secret.
+const MIN_NAMED_SECRET_LENGTH: usize = 4;
+/// Last words of such variables, besides those of passwords.
+const SECRET_WORDS: &str = "key pass pin pw pwd salt secret token";
 
 impl Key {
     fn create_environment_key(&self) -> LessSafeKey {
@@ -126,7 +132,17 @@ fn list_lines(environment: &BTreeMap<String, String>) -> impl Iterator<Item = (&
     let lines = environment
         .iter()
         .flat_map(|(name, value)| value.lines().flat_map(list_parts).map(move |line| (name, line)));
-    lines.filter(|(_, line)| line.len() >= MIN_HIDDEN_LENGTH)
+    let names_secret = |name: &str| {
+        is_secret_name(name)
+            || split_name_words(name).last().is_some_and(|word| is_listed(SECRET_WORDS, word))
+    };
+    lines.filter(move |(name, line)| {
+        line.len() >= MIN_HIDDEN_LENGTH
+            || (line.len() >= MIN_NAMED_SECRET_LENGTH
+                && names_secret(name)
+                && !is_state_phrase(line)
+                && line.parse::<bool>().is_err())
+    })
 }
 
 /// The values of services' environments that can be secrets, which a verdict must not have.

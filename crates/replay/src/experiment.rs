@@ -2,7 +2,7 @@
 //! rules, and with production's version on both sides. Nothing is committed.
 
 use std::cell::Cell;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
@@ -72,7 +72,7 @@ impl<'a> ExperimentRunner<'a> {
         })
     }
 
-    /// Takes requests and calls from `records`, which no log has. Each request is a session of its own.
+    /// Takes requests and calls from `records`, which no log has, and which are in the order of their timestamps.
     pub fn from_records(
         node @ (config, _, transport): (&'a Config, &'a Path, &'a Transport),
         run: Run,
@@ -84,17 +84,19 @@ impl<'a> ExperimentRunner<'a> {
         let mut calls = HashMap::<_, Vec<_>>::new();
         for record in records {
             match record.header.kind {
-                CaptureKind::Inbound { .. } => {
-                    requests.extend(RecordedRequest::from_record(record))
+                CaptureKind::Inbound { session, .. } => {
+                    requests.extend(RecordedRequest::from_record(record).map(|it| (session, it)))
                 }
                 CaptureKind::Call { parent } => calls.entry(parent).or_default().push(record),
                 _ => shared_calls.push(record),
             }
         }
-        let sessions = Vec::from_iter(requests.into_iter().map(|request| {
+        let mut sessions = BTreeMap::<_, Vec<_>>::new();
+        for (session, request) in requests {
             let calls = calls.remove(&request.record.header.id).unwrap_or_default();
-            vec![RecordedRequest { calls, ..request }]
-        }));
+            sessions.entry(session).or_default().push(RecordedRequest { calls, ..request });
+        }
+        let sessions = sessions.into_values().collect();
         let client = LogClient::new(transport, config);
         let log = RunLog { client, call_window: run.spec.replay.call_window };
         let (context_count, shared_calls) = (Cell::new(0), Some(shared_calls));

@@ -4,6 +4,7 @@ mod session;
 
 use std::collections::BTreeSet;
 
+pub use session::link_sessions;
 use shadowtee_capture::Scheme;
 use shadowtee_config::{Config, Origin};
 use shadowtee_masking::Direction;

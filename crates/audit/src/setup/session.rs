@@ -21,6 +21,9 @@ const MIN_COVERAGE: f64 = 0.1;
 /// A key whose coverage is at least this share of the best competes by its name.
 const COMPETITIVE_RATIO: f64 = 0.6;
 
+/// A shorter cookie is a preference, which many users share.
+const MIN_COOKIE_LENGTH: usize = 16;
+
 /// The limit of `capture.session_key`.
 const MAX_SOURCE_COUNT: usize = 8;
 
@@ -130,7 +133,7 @@ fn choose_source(requests: &[SourceValues], total_count: f64) -> Option<Choice> 
         let (coverage, session_count) = (request_count as f64 / total_count, values.len());
         // Any cookie that differs between users will do, if none has a telling name.
         let is_other_cookie = kind == "cookie"
-            && values.iter().all(|value| value.len() >= 16)
+            && values.iter().all(|value| value.len() >= MIN_COOKIE_LENGTH)
             && !name.to_lowercase().contains("srf");
         let rank = rank_name(&name).or(is_other_cookie.then_some(0))?;
         // A value that no two requests share groups nothing, and a constant one groups everything.
@@ -153,6 +156,20 @@ fn choose_source(requests: &[SourceValues], total_count: f64) -> Option<Choice> 
         left_order.cmp(&right_order).then(left.coverage.total_cmp(&right.coverage))
     });
     best.map(|(_, choice)| choice)
+}
+
+/// Returns for each of `exchanges` the index of the first one that long cookies connect with it.
+pub fn link_sessions<'a>(exchanges: impl Iterator<Item = &'a Exchange>) -> Vec<usize> {
+    let mut first_indexes = BTreeMap::new();
+    let link = |(index, exchange)| {
+        let cookies = crate::sample::list_cookies(exchange);
+        let cookies = Vec::from_iter(cookies.filter(|(_, value)| value.len() >= MIN_COOKIE_LENGTH));
+        let known_indexes = cookies.iter().filter_map(|cookie| first_indexes.get(cookie));
+        let first_index = known_indexes.min().copied().unwrap_or(index);
+        first_indexes.extend(cookies.into_iter().map(|cookie| (cookie, first_index)));
+        first_index
+    };
+    exchanges.enumerate().map(link).collect()
 }
 
 #[cfg(test)]

@@ -110,7 +110,10 @@ impl Draft {
         // Nothing but its position shows that such a number is a record's key.
         let is_unconfirmed_key = field.keys[0] == "path"
             && values.is_observed
-            && !self.identifiers.has_table(&field.get_noun());
+            && match values.has_numbers() {
+                true => self.identifiers.list_key_ranges(&field.get_noun()).is_empty(),
+                false => !self.identifiers.has_table(&field.get_noun()),
+            };
         let value_type = self.value_types.get(field).copied();
         let has_text = values.has_text() || matches!(value_type, Some("label" | "id"));
         if (is_identifier && (has_text || is_unconfirmed_key)) || value_type == Some("id") {

@@ -53,6 +53,11 @@ impl Field {
         &self.keys[self.keys.len() - 1]
     }
 
+    /// Returns its section, and the keys of its object.
+    pub fn get_parent(&self) -> (&str, &[String]) {
+        (&self.section, &self.keys[..self.keys.len() - 1])
+    }
+
     /// Returns its name, or for a path parameter the literal segment before it, if there is one.
     pub fn get_noun(&self) -> String {
         let parameter = format!("/{{{}}}", self.get_name());

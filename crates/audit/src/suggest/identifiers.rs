@@ -69,6 +69,12 @@ impl NamedIdentifiers {
         self.tables.iter().any(|(table, _)| has_noun(table, noun))
     }
 
+    /// Lists the ranges of the integer primary keys of the tables that are named after `noun`.
+    pub fn list_key_ranges(&self, noun: &str) -> Vec<&RangeInclusive<i64>> {
+        let tables = self.tables.iter().filter(|(table, _)| has_noun(table, noun));
+        tables.flat_map(|(_, range)| range).collect()
+    }
+
     /// Returns `keys` with `item_id` in place of a last key `item`, if each of `values` is a key of a
     /// table with that name. Otherwise it returns `keys`.
     pub fn resolve_reference(&self, keys: &[String], values: &ValueSummary) -> Vec<String> {
@@ -139,6 +145,15 @@ impl NamedIdentifiers {
 
     /// Whether `segment`, which follows the plural of `noun` in a path, is the key of a record.
     pub fn is_record_key(&self, noun: &str, segment: &str) -> bool {
+        let ranges = self.list_key_ranges(noun);
+        // Outside its own table's range, `/doors/4821` is a code unless a sampled ID equals it.
+        if let Ok(key) = segment.parse::<i64>()
+            && segment.len() >= MIN_CODE_LENGTH
+            && !ranges.is_empty()
+            && !ranges.iter().any(|range| range.contains(&key))
+        {
+            return self.serials.contains(segment) || self.values.contains(segment);
+        }
         let name = normalize_name(&format!("{noun}_id"));
         let is_plain_number = segment.len() <= MAX_PLAIN_NUMBER_LENGTH && is_serial(segment);
         // A `post_code` is part of an address, and not the code of a post.

@@ -16,6 +16,7 @@ mod repair;
 mod routes;
 mod signatures;
 mod spelled_names;
+mod structure;
 mod tables;
 mod templates;
 mod value_joins;
@@ -111,7 +112,9 @@ pub async fn draft_policy(
     routes::draft_routes(samples, &personal_words, &mut draft);
     if let Some(database) = database {
         tables::draft_tables(database, &personal_words, &mut draft);
+        draft.keep_table_names(database);
     }
+    draft.keep_tree_positions();
     draft.keep_country_codes();
     draft.replace_fixed_labels();
     draft.extend_enums();

@@ -11,10 +11,6 @@ use super::value_joins::ValueJoin;
 
 const SPELLED_NAME: Suggestion = Suggestion(Action::Tokenize, "it spells a masked name");
 
-fn get_parent(field: &Field) -> (&str, &[String]) {
-    (&field.section, &field.keys[..field.keys.len() - 1])
-}
-
 fn is_slug(field: &Field) -> bool {
     split_name_words(field.get_name()).any(|word| word.eq_ignore_ascii_case("slug"))
 }
@@ -29,13 +25,13 @@ impl Draft {
             if !is_kept(field) && classify_path(&[field.get_name()]) > Sensitivity::Unknown {
                 let names = values.list_texts().filter_map(|text| text.split('@').next());
                 personal_words
-                    .entry(get_parent(field))
+                    .entry(field.get_parent())
                     .or_default()
                     .extend(names.flat_map(split_words));
             }
         }
         let spells_name = |field: &&Field| {
-            let Some(words) = personal_words.get(&get_parent(field)) else { return false };
+            let Some(words) = personal_words.get(&field.get_parent()) else { return false };
             // A program branches on `provider = "paypal"`, which one word does not tell from a name.
             let min_word_count = if is_slug(field) { 1 } else { 2 };
             self.summaries[*field].list_texts().any(|text| {

@@ -311,7 +311,18 @@ fn classify_column(
         _ if is_neutral && is_short && is_primary_key => CONSTRAINED,
         _ => by_name,
     };
-    let by_owner = restrict_by_owner(owner, keys, values, by_type);
+    let by_owner = match restrict_by_owner(owner, keys, values, by_type) {
+        // An empty `secrets.repo_id` must not tokenize every other `repo_id`. It follows those instead.
+        SENSITIVE
+            if owner == Sensitivity::Identity
+                && values.value_count == 0
+                && (by_type == IDENTIFIER || by_type.is_undecided())
+                && column.name.ends_with("_id") =>
+        {
+            UNKNOWN
+        }
+        by_owner => by_owner,
+    };
     if by_owner.is_enum() && values.has_only(|value| is_subclass_name(table, value)) {
         return by_owner;
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shadowtee_masking::is_common_name;
+use shadowtee_masking::{has_only_state_words, is_common_name};
 
 use super::draft::Draft;
 use super::keys::PersonalWords;
@@ -38,8 +38,17 @@ fn is_number(segment: &str) -> bool {
             && segment.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-'))
 }
 
-fn is_common_segment(segment: &str) -> bool {
+/// Whether `segment` is a word that programs use. A state or a table's noun, as in `/shares/info` or
+/// `/user/repos`, is one unless a row or a person is called that.
+fn is_common_segment(segment: &str, personal_words: &PersonalWords, draft: &Draft) -> bool {
+    let is_known_word = || {
+        segment.len() > 1
+            && segment.bytes().all(|byte| byte.is_ascii_lowercase())
+            && (has_only_state_words(segment)
+                || draft.nouns.contains(segment.trim_end_matches('s')))
+    };
     ACTION_WORDS.contains(&segment)
+        || (is_known_word() && !is_row_key(segment, draft) && !personal_words.occur_in(segment))
         || (is_common_name(segment) && segment.bytes().filter(u8::is_ascii_digit).count() <= 1)
 }
 
@@ -86,7 +95,8 @@ pub fn infer_templates(
                 number_counts.entry(prefix.clone()).or_default()[usize::from(is_key)] += 1;
             }
             let segment = path.get(index).map(|segment| split_session_parameter(segment).0);
-            let segment = segment.filter(|it| !is_number(it) && !is_common_segment(it));
+            let segment = segment
+                .filter(|it| !is_number(it) && !is_common_segment(it, personal_words, draft));
             unknown_siblings.entry(prefix.clone()).or_default().extend(segment);
         }
         for (path, prefix) in paths.iter().zip(&mut templates) {
@@ -106,7 +116,7 @@ pub fn infer_templates(
                 segment.bytes().all(|byte| byte.is_ascii_lowercase() || b"_-.".contains(&byte));
             let unknown_count = unknown_siblings[prefix.as_str()].len();
             let has_many_siblings = index > 1 && unknown_count > MAX_LITERAL_SIBLING_COUNT;
-            let is_data = match is_common_segment(segment) {
+            let is_data = match is_common_segment(segment, personal_words, draft) {
                 _ if segment.is_empty() || ACTION_WORDS.contains(segment) => false,
                 _ if (parent.ends_with("hooks") || parent == "callbacks")
                     && PROVIDER_NAMES.contains(segment) =>

@@ -10,11 +10,15 @@ use super::classify::{
     AMOUNT, CONSTRAINED, COUNTRY, FOREIGN_KEY, GRAPHQL_DOCUMENT, IDENTIFIER, SETTING,
 };
 use super::draft::{Draft, Field};
+use super::structure::TREE_POSITION;
 use super::value_joins::{ValueJoin, has_related_name};
 use super::value_summary::ValueSummary;
 
 /// Bare digits of another length are never taken for a card number.
 const CARD_LENGTHS: RangeInclusive<usize> = 14..=16;
+/// A card number starts with 2 to 6, and a phone number with 0. IDs with another first digit, such as those that
+/// count time, do not need the type `id`, which would also keep a card number in their field.
+const DETECTED_FIRST_DIGITS: [char; 6] = ['0', '2', '3', '4', '5', '6'];
 /// The digits by which the phone numbers of one country are recognized.
 const CALLING_CODE_LENGTH: usize = 2;
 
@@ -54,10 +58,14 @@ impl Draft {
     /// Returns the type that `field` needs if it is kept, judged by its own values.
     fn find_value_type(&self, field: &Field, values: &ValueSummary) -> Option<&'static str> {
         let suggestion = self.suggestions[field];
-        let has_card_length =
-            || list_digit_strings(values).any(|it| CARD_LENGTHS.contains(&it.len()));
+        let may_be_detected = || {
+            list_digit_strings(values)
+                .any(|it| CARD_LENGTHS.contains(&it.len()) && it.starts_with(DETECTED_FIRST_DIGITS))
+        };
         match suggestion {
-            IDENTIFIER | FOREIGN_KEY if has_card_length() && !names_card(field) => Some("id"),
+            IDENTIFIER | FOREIGN_KEY if may_be_detected() && !names_card(field) => Some("id"),
+            // The detectors take `000100020001` for a phone number.
+            TREE_POSITION if field.get_name() == "path" => Some("id"),
             // A schema bounds these, and would refuse a token.
             _ if field.is_column() && !self.text_columns.contains(field) => None,
             _ if values.has_enumeration => None,

@@ -146,7 +146,7 @@ fn get_content<'b>(occurrence: &Occurrence<'_, 'b>) -> &'b [u8] {
 }
 
 /// JSON has no number for NaN and the infinities, so they are strings.
-fn write_float(value: impl Debug + Into<f64> + Copy, json: &mut String) {
+pub(super) fn write_float(value: impl Debug + Into<f64> + Copy, json: &mut String) {
     let quote = if value.into().is_finite() { "" } else { "\"" };
     _ = write!(json, "{quote}{value:?}{quote}");
 }
@@ -359,7 +359,10 @@ impl Decoder<'_, '_> {
             }
             ValueType::Bytes => write_string(&format_bytes(content), json),
             ValueType::Double => write_float(f64::from_bits(bits), json),
-            ValueType::Float => write_float(f32::from_bits(bits as u32), json),
+            ValueType::Float => {
+                self.document.float_offsets.push(json.len());
+                write_float(f32::from_bits(bits as u32), json)
+            }
             ValueType::Int32 | ValueType::Sfixed32 => write_integer(bits as i32, json),
             ValueType::Int64 | ValueType::Sfixed64 => write_integer(bits as i64, json),
             ValueType::Uint32 | ValueType::Fixed32 => write_integer(bits as u32, json),

@@ -25,6 +25,8 @@ pub struct Document {
     pub json: String,
     /// The offset in `json` of the opening brace of each map, in ascending order.
     pub map_offsets: Vec<usize>,
+    /// The offset in `json` of each `float`, in ascending order.
+    float_offsets: Vec<usize>,
     /// The offset of each message that has booleans which are absent if false, and their keys, in
     /// ascending order of offsets.
     implicit_booleans: Vec<(usize, Arc<[String]>)>,
@@ -36,6 +38,17 @@ pub struct Document {
 }
 
 impl Document {
+    /// If the number at `offset` of `json` is a `float`, rounds its replacement `output[start..]` to what
+    /// encoding and decoding it gives. A token can have more digits than that type holds.
+    pub fn round_float(&self, offset: usize, output: &mut String, start: usize) {
+        if self.float_offsets.binary_search(&offset).is_ok()
+            && let Ok(value) = output[start..].parse::<f32>()
+        {
+            output.truncate(start);
+            decode::write_float(value, output);
+        }
+    }
+
     /// Returns the keys of the booleans that the message at `offset` of `json` has only if they are true.
     pub fn get_implicit_boolean_keys(&self, offset: usize) -> &[String] {
         let index = self.implicit_booleans.binary_search_by_key(&offset, |entry| entry.0);

@@ -117,7 +117,15 @@ impl<'a> Walker<'a> {
                     self.queue_span(literal, SpanKind::Integer, &mut document.batch, output);
                     true
                 } else {
-                    self.mask_number(cursor, literal, output)
+                    let output_start = output.len();
+                    let is_replaced = self.mask_number(cursor, literal, output);
+                    if let Some(decoded) = document.decoded
+                        && is_replaced
+                        && self.tokenizer.version >= Version::V8
+                    {
+                        decoded.round_float(start, output, output_start);
+                    }
+                    is_replaced
                 }
             }
         };

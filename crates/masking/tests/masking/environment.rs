@@ -109,3 +109,14 @@ fn a_verdicts_text_has_no_secret_of_an_environment() {
         "GET /routes?k=${KEY}&mode=production&build=2027.01.10-a"
     );
 }
+
+#[test]
+fn a_short_value_is_hidden_if_its_variable_is_named_like_a_secret() {
+    let environment = [("DOOR_PIN", "4821"), ("SMTP_PASSWORD", "hunter2"), ("TOKEN_TTL", "3600")]
+        .map(|(name, value)| (name.to_owned(), value.to_owned()))
+        .into();
+    let (text, expected) = ("4821 hunter2 3600", "${DOOR_PIN} ${SMTP_PASSWORD} 3600");
+    assert_eq!(shadowtee_masking::hide_environment(text, &environment), expected);
+    let secrets = shadowtee_masking::EnvironmentSecrets::collect([&environment]);
+    assert_eq!(crate::create_masker("").with_secrets(secrets).scrub_new_text(text, &[]), expected);
+}

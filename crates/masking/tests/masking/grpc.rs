@@ -204,3 +204,19 @@ fn a_cleared_boolean_is_stored_alike_whether_it_was_true_or_absent() {
         assert_eq!(keys, ["has_lupus", "is_boxed", "vegan"]);
     }
 }
+
+#[test]
+fn the_token_of_a_float_equals_its_echo() {
+    let shop = Shop::create(&PROTO.replace("attachment = 3;", "attachment = 3; float weight = 4;"));
+    let mut masker = shop.create_masker("");
+    for index in 1..100_u8 {
+        let weight = f32::from(index) * 1000.0 / 7.3;
+        let body = [&[0, 0, 0, 0, 5, 0x25], &weight.to_le_bytes()[..]].concat();
+        let exchange = build_exchange("POST /shop.Shop/Get", &[GRPC_HEADER], &body);
+        let masked = masker.mask_exchange(Direction::Inbound, &exchange).unwrap().request.body;
+        let message: serde_json::Value = serde_json::from_slice(&masked).unwrap();
+        let echo = message["weight"].as_f64().unwrap() as f32;
+        assert_eq!(masked, format!(r#"{{"weight":{echo:?}}}"#));
+        assert_ne!(echo, weight);
+    }
+}

@@ -226,6 +226,57 @@ async fn draft_for_request(schema: &str, path: &str) -> String {
     suggest_policy(&samples, Some(&database), &[]).await.unwrap()
 }
 
+/// Returns what `policy` stores for `value` in the text column `name`, which is `TABLE.COLUMN`.
+fn mask_text_column(policy: &str, name: &str, value: &str) -> String {
+    let masker = Masker::new(&Key::from_bytes([7; 32]), &Policy::parse(policy).unwrap());
+    let ((table, column), mut output) = (name.split_once('.').unwrap(), String::new());
+    let column_type = ColumnType::Text { max_length: None };
+    let mut masker = masker.create_column_masker("public", table, column, column_type);
+    masker.mask_value(value, &mut output).unwrap();
+    output
+}
+
+#[tokio::test]
+async fn a_draft_keeps_what_a_framework_computes_with() {
+    let schema = "CREATE TABLE pages (id serial, path text UNIQUE, depth int, numchild int);
+        INSERT INTO pages VALUES (1, '0001', 1, 12), (2, '000100010002', 3, 0);
+        CREATE TABLE files (path text, depth int);
+        INSERT INTO files VALUES ('4821', 1);
+        CREATE TABLE issues (repo_id bigint);
+        INSERT INTO issues VALUES (17);
+        CREATE TABLE secrets (repo_id bigint, holder_id bigint);
+        CREATE TABLE gizmo_grants (user_id int, collection text UNIQUE, topic text);
+        INSERT INTO gizmo_grants VALUES (1, 'gizmo_grants', 'gizmo_grants');
+        CREATE TABLE gizmo_drafts (gizmo_collection text REFERENCES gizmo_grants (collection));";
+    let policy = draft_for_request(schema, "health").await;
+    for (name, value, is_kept) in [
+        ("pages.path", "000100010002", true),
+        ("pages.numchild", "12", true),
+        ("files.path", "4821", false),
+        ("issues.repo_id", "17", true),
+        ("secrets.holder_id", "4821", false),
+        ("gizmo_grants.collection", "gizmo_grants", true),
+        ("gizmo_grants.topic", "gizmo_grants", false),
+    ] {
+        assert_eq!(mask_text_column(&policy, name, value) == value, is_kept, "{name}: {policy}");
+    }
+}
+
+#[tokio::test]
+async fn a_draft_judges_a_path_segment_by_the_table_that_precedes_it() {
+    let schema = "CREATE TABLE doors (id serial PRIMARY KEY); INSERT INTO doors VALUES (1), (2000);
+        CREATE TABLE gizmos (id serial PRIMARY KEY); INSERT INTO gizmos VALUES (1), (9000);";
+    for (path, expected) in [
+        ("doors/4821", "doors/{segment2}"),
+        ("doors/1821", "doors/{door_id}"),
+        ("doors/info", "doors/info"),
+        ("user/gizmos", "user/gizmos"),
+        ("user/baker", "user/{segment2}"),
+    ] {
+        assert_contains(&draft_for_request(schema, path).await, &format!("GET /{expected}"));
+    }
+}
+
 #[tokio::test]
 async fn a_draft_masks_a_foreign_key_as_the_long_key_that_it_references() {
     let schema = "CREATE TABLE orders (id bigint PRIMARY KEY);
@@ -310,7 +361,6 @@ async fn a_draft_tokenizes_a_name_in_a_kept_column_that_has_become_text() {
     let schema = "CREATE TYPE stage AS ENUM ('new', 'paid');
         CREATE TABLE orders (id serial, item_id uuid, created_at date, is_paid bool, status stage);";
     let policy = draft_for_request(schema, "health").await;
-    let masker = Masker::new(&Key::from_bytes([7; 32]), &Policy::parse(&policy).unwrap());
     for (column, value) in [
         ("id", "17"),
         ("item_id", "6d92078a-8246-4ba4-ae5b-76104861e7dc"),
@@ -318,13 +368,8 @@ async fn a_draft_tokenizes_a_name_in_a_kept_column_that_has_become_text() {
         ("is_paid", "true"),
         ("status", "paid"),
     ] {
-        let column_type = ColumnType::Text { max_length: None };
-        let mut masker = masker.create_column_masker("public", "orders", column, column_type);
-        let is_kept = [value, "jkowalski"].map(|value| {
-            let mut output = String::new();
-            masker.mask_value(value, &mut output).unwrap();
-            output == value
-        });
+        let name = format!("orders.{column}");
+        let is_kept = [value, "jkowalski"].map(|it| mask_text_column(&policy, &name, it) == it);
         assert_eq!(is_kept, [true, false], "{column}: {policy}");
     }
 }

@@ -592,3 +592,25 @@ fn a_draft_names_no_repeated_key_of_a_map_and_the_check_finds_those_of_an_earlie
         |line: &str| line.contains("`request.reactions`") && line.contains("1 of its keys");
     assert!(output.lines().any(is_warning) && !output.contains("jkowalski"), "{output}");
 }
+
+#[test]
+fn a_draft_gives_one_action_to_fields_that_share_one_uuid() {
+    let uuid = "6d92078a-8246-4ba4-ae5b-76104861e7dc";
+    let workspace = Workspace::create();
+    let body = json!({"item_id": uuid, "access_token": uuid});
+    workspace.write_har([build_entry("https://shop.test/orders", &body)]);
+    let policy = workspace.draft_policy("--har a.har");
+    assert_eq!(find_action(&policy, "request.item_id"), Some("tokenize"), "{policy}");
+}
+
+#[test]
+fn a_draft_masks_a_card_in_a_field_whose_long_identifiers_cannot_be_cards() {
+    let workspace = Workspace::create();
+    let body = json!({"order_id": "1769860800123456"});
+    workspace.write_har([build_entry("https://shop.test/orders", &body)]);
+    workspace.draft_policy("--har a.har");
+    for (value, is_kept) in [("1769860800654321", true), ("4242424242424242", false)] {
+        let masked = workspace.mask_by_draft("POST /orders", &json!({"order_id": value}));
+        assert_eq!(masked.contains(value), is_kept, "{masked}");
+    }
+}

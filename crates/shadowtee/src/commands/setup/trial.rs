@@ -1,7 +1,8 @@
 //! Replays sampled requests against the control under variants of a draft, and repairs the draft.
 //!
-//! Each variant has its own masked snapshot, which is taken after the sample. So every request is a session of
-//! its own, and one that cannot be repeated, such as a second payment, fails under every variant.
+//! Each variant has its own masked snapshot, which is taken after the sample. So a request that cannot be
+//! repeated, such as a second payment, fails under every variant. Each request is a session of its own, unless
+//! more of them succeed after the earlier ones with their cookies, as they do if a login must be repeated.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +12,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail};
 use bytesize::ByteSize;
-use shadowtee_audit::PolicyDraft;
+use shadowtee_audit::{PolicyDraft, link_sessions};
 use shadowtee_capture::{
     Capture, CaptureId, CaptureKind, RawCapture, RawOrigin, SessionHash, Timestamp,
 };
@@ -44,11 +45,14 @@ enum Success {
 
 type Successes = BTreeSet<(CaptureId, Success)>;
 
+fn has_status(verdict: &Verdict) -> bool {
+    verdict.kind == VerdictKind::Match || verdict.differences.iter().all(|it| it.field != "status")
+}
+
 fn list_successes(verdicts: &[Verdict]) -> Successes {
     let successes = verdicts.iter().flat_map(|verdict| {
         let is_match = verdict.kind == VerdictKind::Match;
-        let has_status = is_match || verdict.differences.iter().all(|it| it.field != "status");
-        let results = [(Success::Status, has_status), (Success::Match, is_match)];
+        let results = [(Success::Status, has_status(verdict)), (Success::Match, is_match)];
         results.into_iter().filter(|result| result.1).map(|result| (verdict.capture_id, result.0))
     });
     successes.collect()
@@ -153,6 +157,43 @@ impl Trial<'_> {
         Ok(experiment.await?.into_iter().map(|comparison| comparison.verdict).collect())
     }
 
+    /// Returns the verdicts of a selection under the policy `text`. It joins the requests that share cookies
+    /// into sessions, also for later replays, if more of them then get production's status.
+    async fn choose_sessions(&mut self, text: &str) -> anyhow::Result<Vec<Verdict>> {
+        self.set_sessions(&BTreeMap::new());
+        let verdicts = self.replay(text, None).await?;
+        let captures = self.captures.iter().map(|(capture, _)| capture);
+        let requests =
+            Vec::from_iter(captures.filter(|it| matches!(it.origin, RawOrigin::Inbound { .. })));
+        let first_indexes = link_sessions(requests.iter().map(|request| &request.exchange));
+        let links = requests.iter().zip(first_indexes);
+        let mut first_ids =
+            BTreeMap::from_iter(links.map(|(request, index)| (request.id, requests[index].id)));
+        first_ids.retain(|id, first_id| id != first_id);
+        if verdicts.iter().all(|it| has_status(it) || !first_ids.contains_key(&it.capture_id)) {
+            return Ok(verdicts);
+        }
+        self.set_sessions(&first_ids);
+        let linked_verdicts = self.replay(text, None).await?;
+        let count_statuses =
+            |verdicts: &[Verdict]| verdicts.iter().filter(|it| has_status(it)).count();
+        if count_statuses(&linked_verdicts) > count_statuses(&verdicts) {
+            return Ok(linked_verdicts);
+        }
+        self.set_sessions(&BTreeMap::new());
+        Ok(verdicts)
+    }
+
+    /// Puts each request into the session of the request that `first_ids` has for it, or else into its own.
+    fn set_sessions(&mut self, first_ids: &BTreeMap<CaptureId, CaptureId>) {
+        for (capture, _) in &mut self.captures {
+            if let RawOrigin::Inbound { session, .. } = &mut capture.origin {
+                let first_id = first_ids.get(&capture.id).unwrap_or(&capture.id);
+                *session = SessionHash::from_key(&first_id.0);
+            }
+        }
+    }
+
     /// Returns what `expected` has of the successes with the decisions at `kept_indexes` kept.
     async fn test_variant(
         &self,
@@ -166,7 +207,7 @@ impl Trial<'_> {
     }
 }
 
-/// Gives each of `captures` a session of its own, and its time on the wall clock. The last one is of `ended_at`.
+/// Gives each of `captures` its time on the wall clock. The last one is of `ended_at`.
 fn prepare_captures(
     mut captures: Vec<RawCapture>,
     ended_at: SystemTime,
@@ -174,10 +215,7 @@ fn prepare_captures(
     captures.sort_by_key(|capture| capture.responded_at.0);
     let last_nanoseconds = captures.last().context("the sample is empty")?.responded_at.0;
     let end = Timestamp(0) + ended_at.duration_since(SystemTime::UNIX_EPOCH)?;
-    let prepare = |mut capture: RawCapture| {
-        if let RawOrigin::Inbound { session, .. } = &mut capture.origin {
-            *session = SessionHash::from_key(&capture.id.0);
-        }
+    let prepare = |capture: RawCapture| {
         let age = Duration::from_nanos(last_nanoseconds - capture.responded_at.0);
         (capture, end - age)
     };
@@ -217,14 +255,14 @@ pub async fn repair_draft(
     keeps_unknown: bool,
 ) -> anyhow::Result<TrialReport> {
     let transport = Transport::new(Role::Admin, config.cluster.credentials_directory.as_deref())?;
-    let trial = Trial {
+    let mut trial = Trial {
         node: (config, config_path, &transport),
         key: Key::load(&config.masking.key_file)?,
         spec: build_control_spec(config).await?,
         captures: prepare_captures(captures, ended_at)?,
         replay_count: Cell::new(0),
     };
-    let verdicts = trial.replay(&draft.render(), None).await?;
+    let verdicts = trial.choose_sessions(&draft.render()).await?;
     let all = verdicts
         .iter()
         .flat_map(|it| [Success::Status, Success::Match].map(|kind| (it.capture_id, kind)));
