@@ -10,6 +10,8 @@
 
 **Rejected.** Always using sessions repeats their writes on a snapshot that already has them, which fails requests that succeed alone.
 
+**What failed.** The first version waited forever for the log, which does not run during `setup`, when the engine needed a session's earlier requests. `adoption/draft_session_key_breaks_csrf_login.py` showed it. The trial now supplies them as a test file does.
+
 **Test.** `adoption/trial_repeats_no_login.py`.
 
 **Cost.** One more step in such a trial, and each later step also executes the sessions' earlier requests.

@@ -20,6 +20,7 @@ use crate::debug::{compare_sessions, fetch_sessions, load_shared_recordings};
 use crate::engine::Engine;
 use crate::intake::RecordedRequest;
 use crate::run_log::RunLog;
+use crate::test_file::LocalInputs;
 use crate::{Host, ReplayError};
 
 /// How an experiment's inputs differ from the saved ones.
@@ -110,7 +111,9 @@ impl<'a> ExperimentRunner<'a> {
         let directory = self.directory.join(self.context_count.get().to_string());
         let buffer_bytes = WorkerConfig::default().buffer_bytes;
         let host = Host::open(config, config_path, transport, directory, buffer_bytes)?;
-        RunContext::create(host.into(), run, "experiment", true)
+        let is_local = self.shared_calls.is_some();
+        let inputs = is_local.then(|| Rc::new(LocalInputs::from_sessions(self.sessions.clone())));
+        RunContext::create_with_inputs(host.into(), run, "experiment", true, inputs)
     }
 
     /// Decodes every request of the sessions, and every call of those.

@@ -59,6 +59,11 @@ pub(crate) struct LocalInputs {
 }
 
 impl LocalInputs {
+    /// Returns the inputs of `sessions` for a context that has the masking key.
+    pub fn from_sessions(sessions: Vec<Vec<RecordedRequest>>) -> Self {
+        Self { text_filter: None, sessions, reads: RefCell::default() }
+    }
+
     /// Returns the requests of the session of `subject` that precede it.
     pub fn list_earlier_requests(&self, subject: &Subject) -> Vec<RecordedRequest> {
         let is_subject =
