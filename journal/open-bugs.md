@@ -98,19 +98,19 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | S4, in part | Names, numbers and passwords outside connection strings and URLs are copied with the schema. Tokens there would cause false mismatches and violate checks. | `a_literal_in_the_schema_is_masked` |
 | S6, in part | Not hidden: a secret in a mount, a printed fragment from the middle of a value, and an argument of common words or up to 5 digits in all. |  |
 | MASK-4, in part | `setup` takes a customer's subdomain for a provider's if it is an English word, and a customer's own domain if no sampled request or row has its URL. |  |
-| ROUTE-3, in part | A draft keeps a secret in a path that no tokenized unique column has, if it has up to 4 digits, falls into a primary key's range, or is named like an ID. |  |
+| ROUTE-3, in part | A draft keeps a secret in a path that no tokenized unique column has, if it has up to 3 digits, falls into its table's range of keys, or is named like an ID. Without such a table, one of 4 digits or in any key's range is kept in a decision. It cannot be told from a key. |  |
 | DRAFT-1, in part | A setting that a person or the trial keeps has the type `word`, which admits a password that is a dictionary word. A `value` in a catalog's JSON is kept, in a decision, if it has common words and numbers. |  |
 | S7 | Deterministic, format-preserving tokens of short values can be guessed. Drafts redact only small special-category domains. | `no_short_value_is_its_own_token` |
 | S8, in part | Certificates never expire, and are revoked only by replacing the authority. The chart's workers are `Unconfined` by default. | `a_certificate_expires` |
 | CONNECT-25, in part | With a `sample_ratio` between 0 and 1, the calls of a request without the session cookie precede the cookie that decides, so they are saved. | `a_request_that_creates_an_unsampled_session_has_no_calls_copied` |
 | REVIEW-6, in part | So are those of a request whose offer of h2c, TLS or HTTP is then accepted. | `a_request_whose_offer_of_tls_is_accepted_has_no_calls_copied` |
-| PUBLIC-4, in part | A card number is stored in a field whose sampled IDs have 14 to 16 digits, if its decision is kept. The type `id` turns off the detector of cards. |  |
+| PUBLIC-4, in part | A card number is stored in a field whose sampled IDs have 14 to 16 digits and start with 0 or 2 to 6, if its decision is kept. One in ten IDs with a card's prefix also has its checksum. |  |
 | PUBLIC-9, in part | A typed field admits a name of two common words in lower case, such as `bill long`. It cannot be told from a label. |  |
-| PUBLIC-12, in part | A verdict can show a value of `environment` with under 8 characters, or a secret from a mount. Only longer values of `environment` are replaced. |  |
+| PUBLIC-12, in part | A verdict can show a secret from a mount, or a value of `environment` with under 8 characters, or under 4 if its variable is named like a secret. Nothing marks those as secrets. |  |
 | ADOPT-9, in part | A draft keeps the slugs of a table that looks like a catalog, if all sampled names are dictionary words. They are listed in a decision. Such a table cannot be told from a catalog. |  |
 | LIMIT-10 | Somebody with a test file who guesses a word that the control printed can recognize its token. A test must find the tokens without the key ([the options](draft-evidence.md)). |  |
 | OPERATOR-7, in part | If a snapshot node is killed between a snapshot's upload and its registration, and that policy is then replaced, the snapshot and its change log stay until the preceding generation expires. It looks like a generation that restored controllers have lost. |  |
-| REDRAFT-5 | In part, by reading: a kept `hstore` ignores a wildcard rule for its fields, since `has_field_rule` looks only for named keys. | None for this remainder |
+| ONBOARD-9, in part | A draft takes personal keys for fields if no sampled personal field has them, and they are fewer than six or in most of their objects. They cannot be told from fields in another language. |  |
 | PAGES-4 | The trial of `setup`, and `calibrate`, write the unmasked values that they test to `DATA_DIRECTORY/calibrate` until they end. Mount a tmpfs there to avoid it. That directory also gets images and whole snapshots, so moving it to memory by default could exhaust a gateway's host. | `operations/calibrate_writes_unmasked_values.py` |
 
 ## Effects on production
@@ -199,7 +199,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | WEB-10, in part | An example shows a token tokenized again if only the snapshot or another request has it. | `an_example_shows_the_token_that_only_the_snapshot_has` |
 | ENDURANCE-2, in part | Dropping partitions with over 100,000 rows, or replacing a view, a function or a policy, ends the change log until the next generation. Renames, rewrites, other column types and the truncation of one partition reload that server. |  |
 | SQL-7 = ENGINE-18, in part | A request whose rows tie only on the frozen clock of the database or the service is `clock`, and no match. The running clock only shows that the difference needs the frozen one. |  |
-| REPORTED-4 | Half of the responses that echo a tokenized gRPC `float` differ from production, and are inconclusive. The token has more digits than a `float` holds. |  |
+| ONBOARD-13, in part | Unedited drafts of Directus and Wagtail leave needed decisions masked, such as `item` and `parent`, and those requests are inconclusive. `item` also holds the IDs of share links. |  |
 | PUBLIC-13, in part | A draft tokenizes the whole last segment of `/items/7;jsessionid=ID`, so that request gets no verdict. A segment has only one parameter. |  |
 | RECOVERY-1, unverified | After three kills of the worker, 344 of 844 verdicts of django-oscar were inconclusive, and that run has not been repeated. One cause of such verdicts is [fixed](bugs/recovery-1-measurement-not-due.md), and the promise check has not confirmed that it was the only one. |  |
 | ORDERS-2 | In one run of the `orders` benchmark, 42 of 965 reads of a wrong added column were `not_reproduced` instead of mismatches. Not diagnosed. Each reproduced production on its first state, and three earlier runs had none. |  |
