@@ -95,7 +95,6 @@ async fn a_change_that_would_lose_rows_or_values_ends_the_log() {
     for change in [
         "ALTER TABLE items RENAME note TO remark; UPDATE items SET stock = 1",
         "ALTER TABLE items ADD code float DEFAULT random()",
-        "CREATE TABLE staged (id int PRIMARY KEY); INSERT INTO staged VALUES (1); ALTER TABLE staged RENAME TO final",
         "BEGIN; CREATE TABLE reused (id int PRIMARY KEY); INSERT INTO reused VALUES (1); COMMIT;
          DROP TABLE reused; CREATE TABLE reused (id int PRIMARY KEY)",
     ] {
@@ -103,4 +102,13 @@ async fn a_change_that_would_lose_rows_or_values_ends_the_log() {
         assert_eq!(followed.read_through_now().await, None, "{change}");
         crate::divergence::reload_follower(&mut followed).await;
     }
+
+    // No generation has the new table, so only the next one needs a reload.
+    let change =
+        "SET ROLE app; CREATE TABLE staged (id int PRIMARY KEY); INSERT INTO staged VALUES (1);
+        ALTER TABLE staged RENAME TO final";
+    assert_eq!(followed.commit(change).await, []);
+    crate::divergence::reload_follower(&mut followed).await;
+    let shadow = followed.fixture.start_shadow_on(&followed.snapshot).await;
+    assert_eq!(shadow.query("TABLE final").await, "1");
 }
