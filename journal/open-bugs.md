@@ -21,10 +21,10 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | ENGINE-3, in part | A job that stops in the candidate passes the gate if fewer than three later executions have work for it. Fewer absences cannot be told from another phase ([the design](stopped-jobs.md)). |  |
-| ENGINE-10 | In part: a random value in place of a stored one can match after 1,024 draws if it goes only to Redis, Kafka or a masked column, where production has no counterpart. | `a_random_value_in_place_of_a_stored_one_that_production_does_not_show_is_no_match` |
-| ENGINE-11 | In part: a wrong choice that only one execution has can match if the control chooses at random for other requests, and its value is not in the request. | `another_choice_than_the_stored_one_in_one_round_is_no_match` |
+| ENGINE-10, in part | A random value in place of a stored one can match after 1,024 draws if it goes only to Redis, Kafka or a masked column, where production has no counterpart. | `a_random_value_in_place_of_a_stored_one_that_production_does_not_show_is_no_match` |
+| ENGINE-11, in part | A wrong choice that only one execution has can match if the control chooses at random for other requests, and its value is not in the request. | `another_choice_than_the_stored_one_in_one_round_is_no_match` |
 | RECHECK-2, in part | A wrong value on a random path can pass if that path occurs in under about 0.5% of the requests, or if the value is random too. It needs three equal samples of each side in 768 executions ([the design](evidence.md#values-on-a-rare-path)). |  |
-| ENGINE-13 | In part: with several partitions, a new Redis cache that serves another session's value is `state` if the key is older than 15 s, or if the control uses a provider or Redis. The gate allows 10% of those. | None for this remainder |
+| ENGINE-13, in part | With several partitions, a new Redis cache that serves another session's value is `state` if the key is older than 15 s, or if the control uses a provider or Redis. The gate allows 10% of those. |  |
 | OPERATOR-3, in part | A table that is created and filled under the name of a dropped one, and renamed before the follower sees it, lacks those rows. The changes of that name are skipped. Read from the code. |  |
 | ADOPT-6, in part | A wrong value inside a random number, or a random value of under 8 bytes, is not read back. Nor is one in a session's rows before its newest 1,024 with own values. `find_own_column` (`own_rows.rs`) and `MAX_ROW_COUNT` (`own_identifiers.rs`). |  |
 | SQL-13, in part | Rows that are inserted in the wrong order match if their key is `GENERATED ALWAYS`, if the read also returns newer rows, or if only a write depends on the order. `try_key_order` (`request/own_values.rs`) gives only reads unused keys in each side's order. |  |
@@ -42,10 +42,9 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | PROTOCOL-8, in part | A consumer can miss the first entry of a Redis stream that does not exist yet in the request's state. That entry's ID comes from the clock, which can have gone back. |  |
 | ENGINE-5, in part | A time may be wrong by `clock_tolerance`, 60 s by default, in the effects of a job or a start, and in a round in real time. A job's time can come from its previous run, which no virtual duration bounds. | `a_time_in_the_row_of_a_job_is_exact` |
 | LIMIT-2 | A race in work after the response is not found. That work overlaps the next request in the serial orders too. |  |
-| SPLIT-1 | In part: with a random choice between two providers, a route's first request is inconclusive if the control takes the other path in all of its 8 rounds. | None for this remainder |
-| ENGINE-1, in part | A transaction that only the candidate leaves open fails the gate, but its request is `unverified_rows` instead of a mismatch. Inferred: uncommitted rows are not read. |  |
 | LIMIT-3 | An execution lacks the Redis writes of an earlier request that is still queued behind its own session. Inferred: keys are shared in the order of execution. |  |
 | CLOCKED-9, in part | A rare wrong value in an added column can match if only a range, a join or a sum selects its row, and either 1,024 newer shared rows precede that read, or no sampled request of the route has read such a row yet. |  |
+| BOUND-2, in part | A wrong value in an added column can match while the partition that has the table's first shared row is stalled. A table counts as shared only from its first imported row on, so no wait begins. |  |
 | TIMELINE-1, in part | Exact and whole windows (`replay/src/engine/timeline.rs`) move the monotonic clock ahead of the captures and empty a short-lived cache, so a regression that needs one shows only between them. `shadowtee test` and `shadowtee replay` use only exact windows. |  |
 | RECHECK-12 | A write that the candidate delays past the session's next write overwrites that one, but the session's reads match. Inferred: an equal write ends the row's differences, also one that is dated later. | `background/delayed_write_overwrites_later_one.py` |
 | CLIENT-2, in part | A write that the candidate moves behind its response is noticed only by its session's reads, with a change log, and not after that session has moved. A late write that it delays further matches. Only a write that the control makes before its response is hidden for the delay (`replay/src/engine/differences/delays.rs`). |  |
@@ -55,7 +54,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | TIMELINE-9, in part | In the short accuracy test, every same-route pair of `DELETE /selections/{selection}`, and once of `POST /carts/{cart_id}/lines`, was skipped. The cause is unknown; a guess is two guest sessions' patches of one row. A skipped route is listed as untested, and fails the gate only if no route that changes rows was checked. Both requests get one session's Redis keys, and sessions in memory are not rebuilt. |  |
 | RELAY-2, in part | A blocking pop, or a pop of several keys, that finds nothing is not compared. Nor is such a `SPOP`, `LMOVE` or `RPOPLPUSH` after a timer. An idle worker sends the same commands. Production's Redis is not followed. |  |
 | CLIENT-3, in part | A request that also writes a Redis key sees an earlier request's late write to it too soon, since its version would otherwise lose that write. If both sides write late, a longer delay through a recurring timer is not noticed ([design](late-redis-writes.md)). | `stores/late_redis_write_is_visible_to_writer.py` |
-| CLIENT-6, CLIENT-8, in part | Captures of earlier releases lack a stream's turns and the form of a gRPC error, and only the first 64 turns are recorded ([design](stream-turns.md)). | None |
+| CLIENT-6, CLIENT-8, in part | Captures of earlier releases lack a stream's turns and the form of a gRPC error, and only the first 64 turns are recorded ([design](stream-turns.md)). |  |
 | GROUP-2 = TOKEN-7, in part | A cleared boolean inside JSON or a Redis value is found only by its name. A whole column is set to `true` only for a route's first three requests that read its table. |  |
 | SOURCE-4, in part | Without `primary_url`, a copy from a cascaded standby whose upstream lags has the current time. [No fix is possible](limits-of-following.md). | `database/lagging_upstream_gives_current_generation.py` |
 | M6 | A tokenized input cannot select its real branch, so a regression there matches. A search by a tokenized prefix is `state`, not `masking`. The sign-off lists untested inputs, and needs no acknowledgement, since the demo's own version would then fail against itself. | `comparison/masked_order_and_prefix.py` |
@@ -63,24 +62,25 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | AUDIT-6, in part | After a change that the migrated schema refuses, as for a rename or a `CHECK`, the requests that use its table run on the snapshot, and all requests if the migration adds a trigger. A regression in a read that needs production's later rows can then match, as it can without a change log, where other sessions' inserts, counters and times are not shared. |  |
 | RACE-1, in part | The race check samples pairs in one partition. On a route with under 243 pairs, a race without a timer, call, statement or Redis write in its window must occur in a fifth of simultaneous overlaps. |  |
 | M10, in part | A choice that is fixed for less than about a fifth of the requests can be missed. That share is estimated from the threshold, not measured. Requests before a finding stay matches. |  |
-| VALUE-2, in part | A code from too few values without a constant first or last character shows only after 22 repeats. |  |
+| VALUE-2, MUTANT-16, in part | A code from too few values without a constant first or last character shows only after 22 repeats. With one, its first requests can match. |  |
 | MUTANT-8, in part | A field has one greatest distance for all requests. The bound on the ratio finds only a factor above 3, where the control stays within 1.5. |  |
 | MUTANT-9, in part | A recent constant time in seconds keeps its tolerance if a half second ends during the wait, if the waits differ, or if production's capture lacks it. |  |
 | MUTANT-1, in part | Only an HMAC of `BODY` or `TIME.BODY` with a key from `environment` is verified. |  |
 | MUTANT-2, in part | A constant `jti` matches. Without `iat`, only the digits of `exp` are counted. |  |
 | MUTANT-13, in part | A producer's `acks`, login and use of transactions are not compared. |  |
+| RELAY-7, in part | Without `source_url` or `topics`, the Kafka sink knows neither production's topics nor their partitions, so a client can drop a wrong message before it is compared. The report lists that sink as untested, and the gate passes. [No run decides it](bugs/relay-7-message-dropped-by-client.md). |  |
 | MUTANT-4 | Calls are compared without their order and their times. No recording says which calls depend on each other. | `comparison/call_sequence_matches.py` |
 | MUTANT-6 | The race check holds Redis writes only once, at the lock's `SET`, so a read and a write after an early unlock never overlap. | `concurrency/broken_redis_lock_passes_gate.py` |
 | MUTANT-11 | No metric of the gate counts a side's open database connections. | `database/connection_leak_passes_gate.py` |
 | REVIEW-12 = M9 = VALUE-1, in part | A wrong constant between two random parts of varying length can match if it has under 4 bytes, or first differs after the field's first 1,024 draws. One round then suffices. | `a_short_wrong_constant_between_parts_of_varying_length_is_no_match` |
 | DURATION-1, in part | A constant whose change is at least 10 ms in some unit, and fits the sides' latencies (the virtual ones, unless `virtual_clock = false`), is taken as a duration (`diff/src/profile/duration.rs`). |  |
 | ROUTE-6, in part | A password hash is verified only for bcrypt, Argon2, Django's and Werkzeug's formats, without a pepper, and if the policy redacts the password. |  |
-| M15, VALUE-4, in part | Not compared: the number of context-free calls and of reads from a stub, such a read without `baggage` after a timer or at a start, and a signature other than AWS's over a random value. |  |
+| M15, VALUE-4, in part | Not compared: the number of context-free calls and of reads from a stub, such a read without `baggage` after a timer or at a start, and a signature other than AWS's over a random value. A replica that is [listed in `addresses`](bugs/m15-replica-in-addresses.md) accepts writes. | `a_replica_that_is_listed_in_addresses_refuses_writes` |
 | ROUTE-2, in part | The worker can verify only tokens whose key is a value of `environment`. A change between asymmetric keys, or keys in code or files, matches. | `a_change_between_two_unknown_signing_keys_is_a_mismatch` |
 | REFUSAL-1, in part | A request that waits for a timer before it responds can match despite a refused connection, if a job tries the same destination. The gate still fails. A refusal after the first timer counts as a late effect. |  |
 | EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too. |  |
 | TRIAL-4, in part | The gate has no limit for latency that is only waiting. Statements are not counted on a private database, or after a timer that follows the response. An increase behind a response cache is not confirmed. |  |
-| TIMERS-6 | In part: a 5xx status is cleared in a request that followed a reset of the clock if the reset causes the same status and body, even if it has a second cause. | None for this remainder |
+| TIMERS-6, in part | A 5xx status is cleared in a request that followed a reset of the clock if the reset causes the same status and body, even if it has a second cause. |  |
 | RETEST-8 | A response with the ID of another of the request's own transactions matches, as an outdated `xmin` does. | `comparison/outdated_row_version_matches.py` |
 | TIMERS-2 = RECHECK-9, in part | On a private database, a missing `ROLLBACK` passes the gate if the pool closes idle connections, and a job also ends its transactions by disconnecting. Such a database reports no statements. |  |
 
@@ -111,6 +111,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | LIMIT-10 | Somebody with a test file who guesses a word that the control printed can recognize its token. A test must find the tokens without the key ([the options](draft-evidence.md)). |  |
 | OPERATOR-7, in part | If a snapshot node is killed between a snapshot's upload and its registration, and that policy is then replaced, the snapshot and its change log stay until the preceding generation expires. It looks like a generation that restored controllers have lost. |  |
 | ONBOARD-9, in part | A draft takes personal keys for fields if no sampled personal field has them, and they are fewer than six or in most of their objects. They cannot be told from fields in another language. |  |
+| ONBOARD-10, in part | A draft gives no type to a kept text column whose check lists its labels, so it stores any text once production drops that check. A token of a label that is added later would violate the check. |  |
+| ONBOARD-3, in part | A run's summary keeps the names of fields, tables and refused destinations past retention, until `run delete`. A purge removes only the examples' values. |  |
 | PAGES-4 | The trial of `setup`, and `calibrate`, write the unmasked values that they test to `DATA_DIRECTORY/calibrate` until they end. Mount a tmpfs there to avoid it. That directory also gets images and whole snapshots, so moving it to memory by default could exhaust a gateway's host. | `operations/calibrate_writes_unmasked_values.py` |
 
 ## Effects on production
@@ -162,6 +164,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | HISTORY-23, in part | The candidate's memory keeps a write that failed in production. Only that session's reads are excused, so another session's is a mismatch. Read from the code (`check_remembered_write`). |  |
 | FAULT-14, in part | A read of an added table can be a mismatch if the copy of another session's write was dropped. |  |
 | SQL-17, in part | A PL/pgSQL assignment of `CURRENT_TIMESTAMP` that directly follows a procedure's `COMMIT` gets the real time. |  |
+| SQL-12, in part | The error of a transaction that an earlier execution left open can stay in a service's memory, as in a circuit breaker. It causes no restart, since a service can have one in each request. |  |
 | PROTOCOL-7, in part | A difference that is caused by a wall clock that goes back or stands still is blamed, unless it is a 5xx status or a tie among one table's rows. Only those two are repeated on a forward-only or running clock. |  |
 | LIMIT-5 | `GETDEL` or `GETEX` in place of a deletion or renewal that depends on a read is a mismatch. A command that finds nothing is a write, and the conditional one is never sent. [A fix was undone](bugs/retest-3-placeholder-hides-condition.md). | `stores/conditional_redis_write_is_mismatch.py` |
 | HISTORY-20, in part | After a session's write or its call was dropped, the candidate's read of a table that the control does not read is `not_reproduced`. |  |
@@ -174,8 +177,9 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | SAMPLE-1, in part | A list of random rows is `not_reproduced` if both sides draw the same rows in another order, as in 1 of 720 simulated requests. |  |
 | REVIEW-14, in part | A duration that covers only a part of the sides' difference in speed, or that is constant and changes by less than 10 ms, needs a `generated` rule. |  |
 | ISSUER-4, RESTORE-4, in part | Calls to a stub that the candidate batches or samples are a mismatch unless the stub has `telemetry = true`, which their scripts now set. |  |
+| APPS-1, in part | Celery's heartbeat no longer stalls a run. But it, or another periodic write of the worker, can land in a request on one side or with another load average. That made 2 of 368 pretix requests `not_reproduced`, which fails its own gate. The [fix of TOKEN-2](bugs/token-2-job-during-request.md) may cover it, but pretix was not run again. |  |
 | REDIS-1, in part | A value that only the candidate caches in Redis is a mismatch if another session's request has invalidated it and was not copied. |  |
-| RECHECK-11, in part | A candidate that starts to buffer the answers of a two-way gRPC stream is a mismatch, even if no client waited for them. A capture shows order, not cause. | None |
+| RECHECK-11, in part | A candidate that starts to buffer the answers of a two-way gRPC stream is a mismatch, even if no client waited for them. A capture shows order, not cause. |  |
 | RECHECK-13, in part | A random delay of under about 2% of the writes can be blamed until the control has had one too. It cannot be told from a delay that needs the serving process's memory. |  |
 | XID-1, in part | `xmin` in a response differs between the sides if the change log or a patch wrote the row, and so does any transaction ID on a private database. Add an `ignore` rule. |  |
 | F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. It did not reproduce: a response with 4,096 such choices was inconclusive in three runs. With 16,384, one run did not finish in 240 s. |  |
@@ -189,6 +193,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | B12 | No state reproduces a request with another's commit between its transactions. File times stay real. | `verdicts/commit_between_transactions_is_inconclusive.py` |
 | HISTORY-19, in part | A candidate that starts to read a Redis key gets `state` while the snapshot's value of that key is outdated. |  |
 | POLL-1 | An executor has one request in flight, so a long poll that only another request can end, through the process's memory, is `control_failed`. | `long_polls_that_only_another_request_ends_match` |
+| ENGINE-1, in part | A transaction that only the candidate leaves open fails the gate, but its request is `unverified_rows` instead of a mismatch. Inferred: uncommitted rows are not read. |  |
+| SPLIT-1, in part | With a random choice between two providers, a route's first request is inconclusive if the control takes the other path in all of its 8 rounds. |  |
 | DRAFT-2 | An HTML page that mixes kept values with tokens is `masking` under a draft, as is pretix's shop page. The trial of `setup` cannot repair a request that is not repeatable, and is skipped above 1 GiB. |  |
 | WIRE-4, in part | A context-free recording is not found by its route if an earlier release saved it, or if the search of tiered objects takes over 5 s. |  |
 | B10, in part | Bytes that are not UTF-8 in the text of an `SQL_ASCII` schema fail the snapshot. |  |
@@ -196,10 +202,10 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | B11, in part | Without the type `id`, which drafts write only for sampled identifiers of 14 to 16 digits and the columns that join them, IDs that are taken for cards can collide. Tokens of checksums, and of packed Protocol Buffers fields without descriptors, can be invalid. | `identifiers_that_are_taken_for_cards_stay_distinct` |
 | LEAK-16, in part | Without the type `phone`, which drafts write only if the sample has a number in both spellings, and for the fields that join it, landlines outside 15 countries and numbers of 7 digits have another token without their `+`. | `a_landline_number_has_one_token_with_and_without_its_plus` |
 | RELAY-11, in part | A placeholder for a secret in a call's query, body or an unknown header gives `masking`. A name such as `key` does not tell a secret from data. | `a_placeholder_for_a_secret_in_the_query_of_a_call_matches` |
-| WEB-10, in part | An example shows a token tokenized again if only the snapshot or another request has it. | `an_example_shows_the_token_that_only_the_snapshot_has` |
-| ENDURANCE-2, in part | Dropping partitions with over 100,000 rows, or replacing a view, a function or a policy, ends the change log until the next generation. Renames, rewrites, other column types and the truncation of one partition reload that server. |  |
+| ENDURANCE-2, in part | Dropping partitions with over 100,000 rows, or replacing a view, a function or a policy, ends the change log until the next generation. Renames, rewrites, other column types and the truncation of one partition reload that server. The follower cannot add a check whose expression has several lines in the dump to an existing table. |  |
 | SQL-7 = ENGINE-18, in part | A request whose rows tie only on the frozen clock of the database or the service is `clock`, and no match. The running clock only shows that the difference needs the frozen one. |  |
 | ONBOARD-13, in part | Unedited drafts of Directus and Wagtail leave needed decisions masked, such as `item` and `parent`, and those requests are inconclusive. `item` also holds the IDs of share links. |  |
+| RETEST-24 | A draft takes an object with six or more optional fields outside the dictionary for a map, and tokenizes its keys. Production's own version was then `state` in 14 of 14 requests. It is the cost of the [fix of ONBOARD-9](bugs/onboard-9-repeated-names-as-keys.md), in `list_data_keys` (`audit/src/suggest/keys.rs`). |  |
 | PUBLIC-13, in part | A draft tokenizes the whole last segment of `/items/7;jsessionid=ID`, so that request gets no verdict. A segment has only one parameter. |  |
 | RECOVERY-1, unverified | After three kills of the worker, 344 of 844 verdicts of django-oscar were inconclusive, and that run has not been repeated. One cause of such verdicts is [fixed](bugs/recovery-1-measurement-not-due.md), and the promise check has not confirmed that it was the only one. |  |
 | ORDERS-2 | In one run of the `orders` benchmark, 42 of 965 reads of a wrong added column were `not_reproduced` instead of mismatches. Not diagnosed. Each reproduced production on its first state, and three earlier runs had none. |  |
@@ -219,7 +225,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | FLEET-4 | A run with a database does not scale to 96 partitions: the fleet's checkout reached 2,950 verdicts/s on 24 workers. Partitions of a live run are never merged, and those of a saved range are never divided. Verdicts wait for the slowest partition, and each partition reads every commit's attachments ([the measurements](where-time-goes-fleet.md)). |  |
 | HELD-1, unverified | One of three replays of the example checkout once committed nothing for 10 s. Its likely cause, a long session that the cost gate repeated, is bounded now, but the stall was never reproduced. An increase of CPU time that needs over 256 earlier requests in memory is no longer confirmed. |  |
 | CORE-3, in part | With `tier_after` below `idle_timeout`, a live run waits while the object store is down if a session continues from a tiered span, or the leader has restarted since. The objects' key buckets are kept only in memory. |  |
-| APPS-1, in part | Celery's heartbeat no longer stalls a run. But it, or another periodic write of the worker, can land in a request on one side or with another load average. That made 2 of 368 pretix requests `not_reproduced`, which fails its own gate. The [fix of TOKEN-2](bugs/token-2-job-during-request.md) may cover it, but pretix was not run again. |  |
 | APPS-2, in part | A repeated session uses each earlier request's first view, not its accepted one. If a service has cached a wrong key from that, each attempt of a later search can restart a pair. `rule_out_stale_session` works on Vendure, but has no test. |  |
 | APPS-3, unverified | Vendure finishes 441 requests, at 0.9 to 2.5 verdicts/s on four shared cores. The run with 3,000 requests that did not finish has not been repeated. A first mismatch still delays all later verdicts while its pairs start. |  |
 | REPEAT-2, in part | After a failover, each request whose control does not reproduce production at first still repeats all earlier requests of its session, without a budget. |  |
@@ -241,6 +246,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 |---|---|---|
 | UI-2, in part | A cancelled run's report lacks its start error if another controller took over before the run ended. Only the leader's memory has a partition's last failure until then. |  |
 | UI-7, in part | A token of under three characters is not marked as masked where it is shown without its field's name. Tokens are found by their text. |  |
+| WEB-10, in part | An example shows a token tokenized again if only the snapshot or another request has it. | `an_example_shows_the_token_that_only_the_snapshot_has` |
 | UI-10, in part | A replay of a range that no ended run covers, or of a part of one, lists fields that only later requests had as untested. Agents report those fields without a time. |  |
 | C1 | The exact count dies with a gateway's host. The cluster's `copied` has the bound, and runs use an estimate. | `the_count_of_a_lost_host_is_exact` |
 | C2, in part | The requests of a host that is destroyed after a cut are only estimated, and not at all if it fell silent over an hour before the run. | `a_run_counts_a_host_that_has_been_cut_off_for_hours` |
@@ -257,6 +263,13 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | T7, in part | With the branch engine, the fleet's checks of `burst` have no result, because an export of verdicts timed out. [Ten of 50 checks failed](where-time-goes-fleet.md#failed-checks). |  |
 | T11, in part | At 9743391d, 427 of 433 extended scripts gave their listed result. Of the others, two need more than the 420 s that they were given, one could not set up its trigger and is fixed, one showed CORE-1, and one DURATION-2, which is fixed. `operations/drain_omits_planned_shard.py` could not set up its trigger under load. The four scripts that name an earlier release did not run. |  |
 | T9 | The cgroup tests are outside CI. The image was never built, and the security profiles were never loaded. |  |
+| T13 | `stores/kafka_unknown_partition_matches.py` required a mismatch. It now passes if the report lists the sink as untested, although the wrong messages still match (RELAY-7). Its control sets `topics` instead of `partition_count`. |  |
+| T14 | `comparison/invalid_call_body_matches.py` lacks the reproduction's route that sends `1000.0` for `1000`. That still matches, [by design](bugs/mutant-3-unreadable-call-body.md). |  |
+| T15 | `comparison/predictable_token_matches.py` lets the first 20 wrong codes match, and then checks 12 requests of each route. The reproduction allowed no match in 100, and the fix had one. |  |
+| T16 | `replay/request_with_10000_calls_has_no_verdict.py` is listed with `(race)` for TIMEOUT-1, so a missing verdict no longer fails it. Its variant with a `request_timeout` of 5 minutes, which had to match, is gone. |  |
+| T17 | `operations/report_blames_candidate_for_connections.py` checks only minimum counts. The reproduction also required at most twice the control's connections for the candidate. |  |
+| T18 | The soak test divides the last day's peak memory by the first day's, so a transient peak on the first day hides growth below it. It used each day's last sample. |  |
+| T19 | Two reproductions have no script here: RETEST-24's, and the one of RETEST-22 in which production's own version failed its gate. |  |
 
 ## Without an ID
 
@@ -268,8 +281,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 **The branch engine**
 
 - The noise profile is kept for each worker process and run, and is not stored.
-- A partition allows five pairs whatever their memory, for each generation in use, and each executor loads a whole copy of Redis.
-- A request does not wait for a stalled partition that has a table's first shared row. [Other limits](limits.md) can change an answer too, by the code.
+- A partition allows five pairs [whatever their memory](bugs/bound-3-spare-pair-memory.md), for each generation in use, and each executor loads a whole copy of Redis.
+- Some [limits](limits.md) can change an answer, by the code.
 - The serving pair waits for up to a fifth of its time for a blocked session, to keep the captures' order.
 - With several serving pairs, sessions are not executed in the order of their captures, which matters for memory that they share.
 - A partition's first two requests that update a kept column with a number derived from a masked value are `state`.
@@ -307,7 +320,6 @@ Testers (models) saw these once or read them from the code. No script reproduces
 - An old disk, a lagging replica and a slow one may together seal a change log short. `ImageCache` keeps the path of a lost disk.
 - Reads by a Relay ID or a UUID's prefix were inconclusive. A wrong fee for a randomly chosen zone matched 14 of 14 times.
 - A migration from `timestamp` to `timestamptz` makes each write of a fixed time a mismatch. A reserved key can overflow a candidate's `varchar(12)`.
--
 - A service with KafkaJS 2.2.4, which has a permanent timer of 1 ms, made no progress for 136 s.
 - A name has other tokens in NFD than in NFC. Some IPv6 tokens have a leading zero, which `inet` removes.
 - A controller that fails during `run stop` may skip the last flush of effects.
@@ -331,6 +343,16 @@ Testers (models) saw these once or read them from the code. No script reproduces
 - An unrelated crash of the control may hide the candidate's crash.
 - `SO_RCVTIMEO` and `SO_SNDTIMEO` stay real under virtual timers, so a client that relies on them outlasts a recorded timeout's stall.
 - A virtual timerfd stops when the descriptor that set it is closed, although a duplicate is open. A process whose main thread has exited is killed when it sets one.
+- A call whose GraphQL document differed only in white space mismatched in 12 of 12 requests, in one run.
+- A job that writes a counter and a time to a Redis hash at random intervals failed its own version's gate in 4 of 4 runs. A constant of each process on a path of 5% was `not_reproduced`.
+- With a random number of partly equal calls to a stub, production's own version had 1 `not_reproduced` verdict in 80 requests, and two timeouts. `PathSamples::add_round` counts `repeated` and `extra` as two surpluses, but `missing` as one.
+- One of 60 requests got a `UniqueViolation` on a serial key, which the shadow seems to have supplied although the state had it. Two runs of 400 requests did not repeat it.
+- A commit that production loses (`synchronous_commit = off`), or makes after the call window, may leave the candidate's added table wrong.
+- The gap of an `unreplayable` request and `has_incomplete_recording` are only in memory, so a restart may blame the candidate. So may a write that the control skips because of `masking` or `state`, as in HISTORY-20.
+- HISTORY-11 and HISTORY-13 may also hold for a cache in a process's memory. A failed `INSERT` that pairs with another session's may put its added columns on that row.
+- `XTRIM`'s `LIMIT` is not compared. An XOAUTH2 token that varies may change an email's `login`. `echo_call_ids` may permute a JSON-RPC batch whose IDs are masked in one direction. A restart after a branch's refusal may drop open timers.
+- Three failed loads may clear `has_diverged`, as in ONBOARD-2. `get_stage` may count a request as having its state although another database has lost its change log.
+- A second cluster on the same database with the default `slot_name` may drop a stopped cluster's slot. Once, after a restore of the data directory, `up` was ready about 8 s before it reported the lost slot.
 
 Leads about lanes, session replays and the concurrent replay were removed with that engine, without an attempt to reproduce them. So were GROUP-1 and ENDURANCE-3.
 
