@@ -16,10 +16,31 @@ The method is that of [the first table](where-time-goes.md): release builds, 32 
 No run had a false verdict.
 
 - **`checkout` is 26% slower at the median.** It ends after 45 to 49 s instead of 32 to 36 s. Its counts of first executions, rounds and race trials are the same, and first
-  executions take 185 to 203 s instead of 167 to 183 s in all. So most of the loss is probably a wait, which these runs did not print. It uses a copied snapshot, where
-  differences are now logged and read too, so that is the first place to look.
+  executions take 185 to 203 s instead of 167 to 183 s in all. The first guess was a wait, which was wrong: see below.
 - **`orders` is 10% slower.** It has about 750 executions for searches, which were not among its six largest kinds of work before. Its inconclusive verdicts are gone.
 - `delivery` is unchanged within its spread.
 - None of the six runs of `checkout` stalled, so they neither confirm nor refute the fix of [HELD-1](bugs/held-1-cost-confirmation.md).
 
 No single change was timed. Each bug's file has its count of executions.
+
+## The loss of `checkout` is the worker's CPU time
+
+Three alternating runs with 12 s of traffic printed the waits too. They were alike, apart from the wait for a turn on the serving pair. The worker's CPU time per verdict was 2.4, 2.4 and 2.8 ms at 18e141cc, and 3.7, 3.7 and 3.6 ms at
+2ae99202. The rates were 1,263, 1,204 and 1,055 against 953, 950 and 935.
+
+A profile on a loaded machine was flat, except for `list_substitutions`. Each mismatch visited all retained writes to its tables, even if its fields needed no substitute. That is now skipped. It explains at most a part of the loss.
+
+## The fixes for false blame, bounds and exact comparison
+
+*Before* is 2ae99202. *After* is cff2ce28 for `checkout`, and 8e0aa2d7 for the others. The traffic and timeouts are those of [the documented table](../docs/performance.md#the-replay-benchmark). No run had a false verdict.
+
+| Workload | Correct verdicts/s | CPU ratio | Other |
+|---|---|---|---|
+| `checkout`, before | 1,079; 917; 1,033 | 9.2; 10.8; 9.4 | The worker had 3.2, 3.6 and 3.5 ms per verdict |
+| `checkout`, after | 1,133; 1,061; 667 | 12.5; 9.2; 13.8 | 3.0, 3.1 and 4.0 ms. The third run waited 262 s for its host's CPUs |
+| `orders`, before | 821; 741; 810 | 15.7; 16.9; 15.4 | All correct |
+| `orders`, after | 793; 867; 802 | 14.4; 14.9; 15.8 | All correct, with 6% more rounds |
+| `delivery`, before | 5.9; 10.1; 12.4 | 345; 216; 187 | 20%, 33% and 41% at the timeout. The first run waited 144 s for its host's CPUs, together with that of `orders` |
+| `delivery`, after | 8.1; 8.7; 6.9 | 240; 172; 271 | 27%, 28% and 24% |
+
+No difference exceeds the spread. But both undisturbed runs of `delivery` before are faster than all three after. It now has 1.5 race trials for each first execution instead of 1.2 to 1.4, and those are its largest work.
