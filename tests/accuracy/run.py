@@ -17,7 +17,7 @@ from harness.host import Host, select_ports, show_progress
 from kiosk_service import start_kiosk
 from options import NO_CONTEXT, SELF_COMPARISON, parse_arguments
 from orders_service import start_orders
-from scoring import Score, Truth, check_gate, format_misses
+from scoring import Score, Truth, check_gate, format_misses, list_false_gate_failures
 from services import start_checkout, start_pantry
 
 
@@ -115,6 +115,9 @@ def score_run(
     failures += check_gate(
         gate, is_regressed=is_regressed, racy_route=racy_route, requires_race=not arguments.short
     )
+    gate_failures = [] if is_regressed else list_false_gate_failures(gate, truth)
+    if gate_failures and not arguments.short:
+        failures.append("the gate failed a correct candidate")
 
     summary = score.summarize()
     print(f"\n{name}/{run_name} (run {run_number}): {summary['correct_ratio']:.3%} correct")
@@ -123,6 +126,7 @@ def score_run(
         "misses, as count, route | verdict | reason | fields": format_misses(
             misses, arguments.group_count
         ),
+        "false failures of the gate": [f"    {failure}" for failure in gate_failures],
         "missed targets": [f"    {failure}" for failure in failures],
     }
     for title, section_lines in sections.items():

@@ -231,3 +231,15 @@ def check_gate(
     if is_regressed and gate["passed"]:
         errors.append("the gate passed the regressed candidate")
     return errors
+
+
+def list_false_gate_failures(gate: dict[str, Any], truth: Truth) -> list[str]:
+    """List the reasons for which `gate` fails a correct candidate. It is right to fail a route
+    that has fewer requests in `truth` than `min_comparisons_per_route`."""
+    min_count = gate["settings"]["min_comparisons_per_route"]
+    request_counts = Counter(request.route for request in truth.values())
+    expected_failures = {
+        f"{route}: {count} conclusive verdicts; min_comparisons_per_route is {min_count}"
+        for route, count in request_counts.items()
+    }
+    return [reason for reason in gate["reasons"] if reason not in expected_failures]

@@ -3,7 +3,7 @@
 import unittest
 from typing import Any
 
-from scoring import RequestTruth, Score, VerdictLine, check_gate
+from scoring import RequestTruth, Score, VerdictLine, check_gate, list_false_gate_failures
 
 FIELDS = {"total": r"response body\.total", "stock": r"rows items\.stock"}
 TOTAL, STOCK, BANNER = "response body.total", "rows items.stock", "response body.banner"
@@ -104,3 +104,12 @@ class TargetTest(unittest.TestCase):
         self.assertEqual(count_errors("GET /a", "too few verdicts", "GET /a"), 1)
         self.assertEqual(count_errors("GET /b", "concurrency regression", "GET /a"), 2)
         self.assertEqual(count_errors("GET /a", "concurrency regression", None), 1)
+
+    def test_gate_may_fail_a_correct_candidate_only_for_a_route_with_too_few_requests(self) -> None:
+        truth = {str(index): RequestTruth("GET /a", has_effects=False) for index in range(3)}
+        reasons = [
+            f"GET /a: {count} conclusive verdicts; min_comparisons_per_route is 10"
+            for count in (3, 2)
+        ] + ["uncompared effects: the control executed cache write worker outside any request"]
+        gate = {"settings": {"min_comparisons_per_route": 10}, "reasons": reasons}
+        self.assertEqual(list_false_gate_failures(gate, truth), reasons[1:])
