@@ -65,6 +65,12 @@ impl RequestReplay<'_> {
         distance + usize::from(execution.has_refused_patch) * OTHER_STATUS_DISTANCE
     }
 
+    /// Whether `other`, which has other identifiers, is nearer to production than `distance`. One wrong status is no
+    /// nearer than another: a refused credential has few deviations, whatever the state.
+    fn is_nearer(&self, other: &Execution, distance: usize) -> bool {
+        self.measure_distance(other) < distance.min(OTHER_STATUS_DISTANCE)
+    }
+
     pub(super) fn list_side_differences(&self, execution: &Execution) -> Fields {
         self.engine.context.comparator.list_side_differences(&execution.round)
     }
@@ -204,7 +210,7 @@ impl RequestReplay<'_> {
         }
         let values = (ValueSource::Sides, self.session.borrow().identifiers.clone());
         let other = self.execute_on_values(view, &values).await?;
-        let other = other.filter(|other| self.measure_distance(other) < distance);
+        let other = other.filter(|other| self.is_nearer(other, distance));
         if other.is_some() {
             self.replace_values(values);
         } else {
@@ -237,7 +243,7 @@ impl RequestReplay<'_> {
             let mut values = (source, self.session.borrow().select_identifiers(source));
             values.1.messages.retain_mappings(is_retained);
             let other = self.execute_on_values(view, &values).await?;
-            if other.as_ref().is_some_and(|other| self.measure_distance(other) < distance) {
+            if other.as_ref().is_some_and(|other| self.is_nearer(other, distance)) {
                 // Its own rows still need its own identifiers.
                 if source == ValueSource::Sides {
                     self.session.borrow_mut().identifiers = values.1.clone();
