@@ -1,6 +1,6 @@
 """Identical versions must match on a request that makes 10,000 recorded calls.
 
-TIMEOUT-1: on a busy machine, production needs about `request_timeout` for it, and both sides time out.
+TIMEOUT-1: on a busy machine, production needs about `request_timeout` for it.
 """
 
 import time

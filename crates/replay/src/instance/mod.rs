@@ -324,15 +324,9 @@ impl Instance {
         })
     }
 
-    /// Sends `request` once, and returns the outcome without any effect. A service that has answered
-    /// nothing for `request_timeout` is restarted. Only a failure of the sandbox is an error.
-    pub async fn send_request(&self, request: &WireRequest) -> Result<Observation, ReplayError> {
-        let timeout = async { sleep(self.context.run.spec.replay.request_timeout).await };
-        self.send_request_until(request, timeout).await
-    }
-
-    /// Like [`Self::send_request`], but the response is awaited until `timeout` resolves. That is first
-    /// polled once the request is being sent.
+    /// Sends `request` once, and returns the outcome without any effect. The response is awaited until `timeout`
+    /// resolves, which is first polled once the request is being sent. A service that has answered nothing by
+    /// then is restarted. Only a failure of the sandbox is an error.
     pub async fn send_request_until(
         &self,
         request: &WireRequest,
