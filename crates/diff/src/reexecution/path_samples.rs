@@ -3,6 +3,7 @@
 //! The request is executed again on equal inputs until both sides have taken that path. Most of those executions
 //! take the usual path and are not kept, since they would distort the counts of other rare paths.
 
+use foldhash::HashSet;
 use shadowtee_verdict::Side;
 
 use super::{Reexecution, ReplacedExecution};
@@ -156,9 +157,13 @@ impl PathSamples {
             if self.usual_round.is_none() && deviations.is_empty() {
                 self.usual_round = Some(round.clone());
             }
-            // Several rows of one table are one draw.
-            deviations.dedup_by(|left, right| left.is_at(right) && left.kind == right.kind);
-            deviations.iter().for_each(|found| self.count_surplus(&round, found));
+            // Several rows of one table are one draw, and so are a repeated and an extra call.
+            let mut counted = HashSet::default();
+            for found in &deviations {
+                if counted.insert((found.channel, &found.field, found.get_surplus_side())) {
+                    self.count_surplus(&round, found);
+                }
+            }
             let first_round = self.first_round.take_if(|_| self.usual_round.is_some());
             for round in first_round.iter().chain([&round]) {
                 Side::ALL.iter().for_each(|&side| self.add_execution(scope, round, side));

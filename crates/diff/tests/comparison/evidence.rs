@@ -419,3 +419,21 @@ fn a_round_in_which_only_the_control_writes_confirms_none_in_which_only_the_cand
     });
     assert!(!description.starts_with("mismatch"), "{description}");
 }
+
+#[test]
+fn a_repeated_and_an_extra_call_are_one_surplus_of_the_candidate() {
+    let passed_seeds = (0..20).filter(|&seed| {
+        let (mut session, mut summary) =
+            (Session { seed, ..Session::new() }, RunSummary::default());
+        for _ in 0..40 {
+            summary.add(&session.compare_service("POST /a", |execution| {
+                let bodies = &["kind=open", "kind=open", "kind=close"];
+                let count = [1, 3][execution.random.draw_below(2)];
+                (bodies[..count].iter())
+                    .fold(respond_ok("{}"), |side, body| side.with_call("POST /stub/events", body))
+            }));
+        }
+        passes_gate(&summary)
+    });
+    assert_eq!(passed_seeds.count(), 20);
+}
