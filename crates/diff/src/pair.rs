@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::body::{Format, WHITESPACE_SUFFIX, decode};
 use crate::channel::{
     SHARED_CALL_SUFFIX, are_stream_ids_near, is_call_marker, is_request_count, is_side_only_field,
-    is_unaccepted_encoding,
+    is_unaccepted_encoding, normalize_graphql,
 };
 use crate::deviation::{ChangedTerm, Deviation};
 use crate::escape::Escaping;
@@ -261,6 +261,8 @@ impl<'a> Pair<'a> {
             self.add_generated_field(channel, &delta.field);
             return false;
         }
+        let normalized = normalize_graphql(channel, delta);
+        let delta = normalized.as_ref().unwrap_or(delta);
         // A masked reference has other escapes than production had.
         let respelled = self.respell_escapes(delta).filter(|respelled| {
             !matches!(self.relation, Relation::Production(..))

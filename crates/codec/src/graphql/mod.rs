@@ -48,6 +48,19 @@ impl<'t> Document<'t> {
     }
 }
 
+/// Returns the tokens of the document `text` with one separator between them, or `None` if it is no document.
+pub fn normalize_document(text: &str) -> Option<String> {
+    Document::parse(text).ok()?;
+    let (mut output, mut rest) = (String::with_capacity(text.len()), lexer::skip_ignored(text));
+    while let Some((kind, length)) = lexer::match_token(rest) {
+        let separator = if kind == lexer::TokenKind::Comment { "\n" } else { " " };
+        output.extend([&rest[..length], separator]);
+        rest = lexer::skip_ignored(&rest[length..]);
+    }
+    output.pop();
+    Some(output)
+}
+
 /// Whether `text` starts as a document does, and has a selection set.
 pub fn resembles_document(text: &str) -> bool {
     let keywords = ["{", "#", "query", "mutation", "subscription", "fragment"];

@@ -3,6 +3,7 @@
 mod calls;
 mod content;
 mod credential;
+mod graphql;
 mod message;
 mod random_targets;
 mod response;
@@ -13,6 +14,7 @@ pub use self::calls::get_idempotency_key;
 pub(crate) use self::calls::{
     Calls, SHARED_CALL_SUFFIX, build_tree as build_call_tree, format_label, list_changed_terms,
 };
+pub(crate) use self::graphql::normalize_graphql;
 pub use self::message::{
     CALL_ENCODING, INVALID_SIGNATURE, UNACCEPTED_ENCODING, UNRETRYABLE_ERROR, VERIFIED_SIGNATURE,
 };

@@ -427,3 +427,24 @@ fn the_spelling_of_a_call_counts_where_its_receiver_depends_on_it() {
         assert_eq!(Session::new().describe("POST /a", sides), expected);
     }
 }
+
+#[test]
+fn only_the_tokens_of_a_graphql_document_are_compared() {
+    let describe = |reference: &str, candidate: &str| {
+        let send = |query| {
+            let body = serde_json::json!({ "query": query }).to_string();
+            respond_ok("{}").with_call("POST /graphql", &body)
+        };
+        Session::new().describe("POST /a", [reference, reference, candidate].map(send))
+    };
+    let document = r#"query Items { items(first: 5, tag: "a b") { id name } }"#;
+    let indented = "query Items{\n  items(first:5 tag:\"a b\"){\n    id,\n    name\n  }\n}\n";
+    assert_eq!(describe(document, indented), "match");
+    let changed = "mismatch; POST pay.test/graphql body.query changed";
+    for (old, new) in
+        [("5", "6"), ("a b", "a  b"), ("name", "na me"), ("id,", "# id,"), ("}\n}", "}")]
+    {
+        assert_eq!(describe(document, &indented.replace(old, new)), changed, "{new}");
+    }
+    assert_eq!(describe("name: a b", "name: a, b"), changed);
+}
