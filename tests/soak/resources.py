@@ -2,6 +2,7 @@
 
 import contextlib
 import subprocess
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -41,17 +42,17 @@ def measure_usage(supervisor_id: int, data_directory: Path) -> Usage:
     return usage
 
 
-def find_peak_usage(samples: list[Usage]) -> Usage:
-    """Return each figure's largest value. One sample depends on what its node was doing."""
+def aggregate_usage(samples: list[Usage], aggregate: Callable[[Iterable[int]], int]) -> Usage:
+    """Apply `aggregate` to each figure. One sample depends on what its node was doing."""
 
-    def find_peaks(figures: list[dict[str, int]]) -> dict[str, int]:
-        roles = set().union(*figures)
-        return {role: max(figure.get(role, 0) for figure in figures) for role in sorted(roles)}
+    def aggregate_roles(figures: list[dict[str, int]]) -> dict[str, int]:
+        roles = sorted(set().union(*figures))
+        return {role: aggregate(figure.get(role, 0) for figure in figures) for role in roles}
 
     return Usage(
-        find_peaks([sample.rss_kib for sample in samples]),
-        find_peaks([sample.descriptor_counts for sample in samples]),
-        max(sample.disk_mib for sample in samples),
+        aggregate_roles([sample.rss_kib for sample in samples]),
+        aggregate_roles([sample.descriptor_counts for sample in samples]),
+        aggregate(sample.disk_mib for sample in samples),
     )
 
 

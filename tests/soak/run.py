@@ -10,6 +10,7 @@ import json
 import os
 import shutil
 import signal
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -22,7 +23,7 @@ import tomli_w
 from cluster import ServiceCluster
 from harness.host import Host, show_progress
 from production import POLICY_PATH, Production
-from resources import Usage, compute_growth, find_peak_usage, list_nodes, measure_usage
+from resources import Usage, aggregate_usage, compute_growth, list_nodes, measure_usage
 from scoring import MIN_RECALL, Score
 from services import start_checkout
 
@@ -98,7 +99,7 @@ class Soak:
         self.cluster.write_file("policy.toml", POLICY_PATH.read_text())
         self.cluster.run_command("key generate masking.key")
 
-    def run_day(self, day: int) -> Usage:
+    def run_day(self, day: int) -> list[Usage]:
         arguments = self.arguments
         changed_ratio = arguments.daily_change_ratio / len(DAILY_LOAD)
         seconds = arguments.day_seconds / len(DAILY_LOAD)
@@ -115,11 +116,11 @@ class Soak:
                 self.production.send_traffic(self.cluster.gateway_urls, request_rate, seconds)
                 changes.result()
             samples.append(measure_usage(self.supervisor.pid, self.data_directory))
-        usage = find_peak_usage(samples)
+        usage = aggregate_usage(samples, max)
         self.collect_results()
         ledger = self.cluster.read_json("report")["ledger"]
         show_progress(f"day {day + 1}: {json.dumps(ledger)}\n  {json.dumps(vars(usage))}")
-        return usage
+        return samples
 
     def collect_results(self) -> None:
         """Export the verdicts before retention purges them, and note the generations in use."""
@@ -139,7 +140,9 @@ class Soak:
 
     def run_week(self) -> dict[str, Any]:
         started_at = time.monotonic()
-        usages = [self.run_day(day) for day in range(DAY_COUNT)]
+        days = [self.run_day(day) for day in range(DAY_COUNT)]
+        usages = [aggregate_usage(samples, max) for samples in days]
+        medians = [aggregate_usage(samples, statistics.median_high) for samples in days]
         self.cluster.run_command("run stop --wait")
         self.collect_results()
         self.cluster.write_file("report.txt", self.cluster.run_command("report"))
@@ -150,7 +153,10 @@ class Soak:
         )
         stale_count = score.outcomes["stale_state"] + score.outcomes["state"]
         retained_count = len(self.cluster.run_command("report --format jsonl").splitlines())
-        rss_growth = compute_growth(usages[0].rss_kib, usages[-1].rss_kib)
+        peak_growth = compute_growth(usages[0].rss_kib, usages[-1].rss_kib)
+        # A transient peak on the first day would hide growth below it.
+        median_growth = compute_growth(medians[0].rss_kib, medians[-1].rss_kib)
+        rss_growth = {role: max(ratio, median_growth[role]) for role, ratio in peak_growth.items()}
         # The first day has one generation and no purged captures, so it is no steady state.
         steady_usage = usages[RETENTION_DAYS + 1]
         descriptor_growth = compute_growth(
