@@ -9,6 +9,7 @@ Each row has two situations that are equal in everything that shadowtee can read
 | RUNBOOK-10 | The log is restored, and the former snapshot host is lost | Production committed nothing in that time | The changes exist nowhere: production has been told to discard them |
 | OPERATOR-9, MAINT-3 | The controllers and the log are restored, and no agent has its cache | All of them were stopped at the time of the backup | Every file is equal. Refusing the stored policy in the first would stop capturing after each reboot in the second. `policy.toml` is no evidence, since it is edited before `apply` |
 | E2 | An upstream closes a connection without reading a `POST` | It reads and executes it, and then closes | The proxy sees the same bytes and the same close. Repeating it executes the second twice ([CONNECT-28](bugs/connect-28-post-sent-twice.md)) |
+| CALLER-8 | A provider refuses a recorder's connection, and the caller would retry a refusal for seconds | The caller would switch to another provider at once | Both send the same call, and the recorder has accepted it before it knows the provider. Retrying the connection delays the second's users by `connect_timeout` for a whole outage, or delivers the call after its caller has timed out and switched |
 
 ## The device files (GATEWAY-3)
 

@@ -120,6 +120,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | E2 | A `POST` that crosses the upstream's close gets 502, because nothing proves that it was not processed. [No fix is possible](limits-of-following.md). | `a_post_that_the_upstream_closes_unread_is_answered` |
+| CALLER-8 | A recorder turns a provider's refusal of a connection into a close, so a caller that retries only refusals does not retry. [No action is safe for all callers](limits-of-following.md). | `clients/recorder_defeats_connect_retries.py` |
 | CONNECT-14, in part | h2 resets a client's stream whose query has a raw `"`, `<` or `>`, and has no option for that. | `connectors/http2_rejects_raw_query.py` |
 | E5, in part | Unannounced trailers after an HTTP/2 body with a length reach HTTP/1.1 only in a response to a client that sent `TE: trailers`. | `unannounced_trailers_reach_any_http1_client` |
 | E1 | The recorder's hop adds 2.2 to 2.8 ms to p99 with 1 MB bodies, about as much as a hop through Envoy or nginx. |  |
@@ -268,7 +269,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | T15 | `comparison/predictable_token_matches.py` lets the first 20 wrong codes match, and then checks 12 requests of each route. The reproduction allowed no match in 100, and the fix had one. |  |
 | T16 | `replay/request_with_10000_calls_has_no_verdict.py` is listed with `(race)` for TIMEOUT-1, so a missing verdict no longer fails it. Its variant with a `request_timeout` of 5 minutes, which had to match, is gone. |  |
 | T17 | `operations/report_blames_candidate_for_connections.py` checks only minimum counts. The reproduction also required at most twice the control's connections for the candidate. |  |
-| T18 | The soak test divides the last day's peak memory by the first day's, so a transient peak on the first day hides growth below it. It used each day's last sample. |  |
 | T19 | Two reproductions have no script here: RETEST-24's, and the one of RETEST-22 in which production's own version failed its gate. |  |
 
 ## Without an ID

@@ -22,6 +22,6 @@ Three tests were weak from the start.
 
 | ID | Was | Now |
 |---|---|---|
-| T5 | The soak test compared the last sample of its first and last day | It compares their peaks, of eight samples each. A run with `--day-seconds 40 --peak-rate 40` met every target: 6,144 correct verdicts, and a growth of memory of 1.35 at most. |
+| T5 | The soak test compared the last sample of its first and last day | It compares their peaks, of eight samples each, and since T18 also the medians of their memory. A run with `--day-seconds 40 --peak-rate 40` met every target: 6,144 correct verdicts, and a growth of memory of 1.35 at most. |
 | T8 | One interval of a paced replay had to be within a factor of 2 | The median of nine must be within a factor of 1.33 |
 | T12 | An experiment of `calibrate` ended before the script saw its value on disk | The service blocks its start, so the experiment lasts. The cleanup after `SIGHUP` works. |
