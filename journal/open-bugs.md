@@ -52,34 +52,34 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | TIMELINE-7, in part | A wrong conditional write after a timer can run on a later request's rows, and change nothing. It is missed if a poller uses the same statement. `list_other_statements` (`replay/src/engine/pollers.rs`) knows a statement only by its text. |  |
 | TIMELINE-10, in part | A known job's values after a run's last request are not compared if its previous run already had other values on each side. Their phases can have divided the work in other ways (`replay/src/engine/pool/drain.rs`). |  |
 | TIMELINE-9, in part | In the short accuracy test, every same-route pair of `DELETE /selections/{selection}`, and once of `POST /carts/{cart_id}/lines`, was skipped. The cause is unknown; a guess is two guest sessions' patches of one row. A skipped route is listed as untested, and fails the gate only if no route that changes rows was checked. Both requests get one session's Redis keys, and sessions in memory are not rebuilt. |  |
-| RELAY-2, in part | A blocking pop, or a pop of several keys, that finds nothing is not compared. Nor is such a `SPOP`, `LMOVE` or `RPOPLPUSH` after a timer. An idle worker sends the same commands. Production's Redis is not followed. |  |
+| RELAY-2, in part | A blocking pop, or a pop of several keys, that finds nothing is not compared. Nor is such a `SPOP`, `LMOVE` or `RPOPLPUSH` after a timer. An idle worker sends the same commands. Production's Redis is not followed. | `stores/redis_pop_of_several_keys_matches.py` |
 | CLIENT-3, in part | A request that also writes a Redis key sees an earlier request's late write to it too soon, since its version would otherwise lose that write. If both sides write late, a longer delay through a recurring timer is not noticed ([design](late-redis-writes.md)). | `stores/late_redis_write_is_visible_to_writer.py` |
 | CLIENT-6, CLIENT-8, in part | Captures of earlier releases lack a stream's turns and the form of a gRPC error, and only the first 64 turns are recorded ([design](stream-turns.md)). |  |
-| GROUP-2 = TOKEN-7, in part | A cleared boolean inside JSON or a Redis value is found only by its name. A whole column is set to `true` only for a route's first three requests that read its table. |  |
+| GROUP-2 = TOKEN-7, in part | A cleared boolean inside JSON or a Redis value is found only by its name. A whole column is set to `true` only for a route's first three requests that read its table. | `database/cleared_boolean_in_json_passes_gate.py` |
 | SOURCE-4, in part | Without `primary_url`, a copy from a cascaded standby whose upstream lags has the current time. [No fix is possible](limits-of-following.md). | `database/lagging_upstream_gives_current_generation.py` |
 | M6 | A tokenized input cannot select its real branch, so a regression there matches. A search by a tokenized prefix is `state`, not `masking`. The sign-off lists untested inputs, and needs no acknowledgement, since the demo's own version would then fail against itself. | `comparison/masked_order_and_prefix.py` |
 | RELAY-6, in part | Calls below 10 ms and two-way streams get no delay, so a timeout that is too short for them matches. |  |
 | AUDIT-6, in part | After a change that the migrated schema refuses, as for a rename or a `CHECK`, the requests that use its table run on the snapshot, and all requests if the migration adds a trigger. A regression in a read that needs production's later rows can then match, as it can without a change log, where other sessions' inserts, counters and times are not shared. |  |
 | RACE-1, in part | The race check samples pairs in one partition. On a route with under 243 pairs, a race without a timer, call, statement or Redis write in its window must occur in a fifth of simultaneous overlaps. |  |
-| M10, in part | A choice that is fixed for less than about a fifth of the requests can be missed. That share is estimated from the threshold, not measured. Requests before a finding stay matches. |  |
-| VALUE-2, MUTANT-16, in part | A code from too few values without a constant first or last character shows only after 22 repeats. With one, its first requests can match. |  |
-| MUTANT-8, in part | A field has one greatest distance for all requests. The bound on the ratio finds only a factor above 3, where the control stays within 1.5. |  |
-| MUTANT-9, in part | A recent constant time in seconds keeps its tolerance if a half second ends during the wait, if the waits differ, or if production's capture lacks it. |  |
-| MUTANT-1, in part | Only an HMAC of `BODY` or `TIME.BODY` with a key from `environment` is verified. |  |
-| MUTANT-2, in part | A constant `jti` matches. Without `iat`, only the digits of `exp` are counted. |  |
-| MUTANT-13, in part | A producer's `acks`, login and use of transactions are not compared. |  |
-| RELAY-7, in part | Without `source_url` or `topics`, the Kafka sink knows neither production's topics nor their partitions, so a client can drop a wrong message before it is compared. The report lists that sink as untested, and the gate passes. [No run decides it](bugs/relay-7-message-dropped-by-client.md). |  |
+| M10, in part | A choice that is fixed for less than about a fifth of the requests can be missed. That share is estimated from the threshold, not measured. Requests before a finding stay matches. | `comparison/choice_fixed_for_few_requests_matches.py` |
+| VALUE-2, MUTANT-16, in part | A code from too few values without a constant first or last character shows only after 22 repeats. With one, its first requests can match. | `comparison/code_from_few_values_matches.py` |
+| MUTANT-8, in part | A field has one greatest distance for all requests. The bound on the ratio finds only a factor above 3, where the control stays within 1.5. | `comparison/doubled_jittered_value_matches.py` |
+| MUTANT-9, in part | A recent constant time in seconds keeps its tolerance if a half second ends during the wait, if the waits differ, or if production's capture lacks it. | `comparison/constant_time_in_row_off_by_one_matches.py` |
+| MUTANT-1, in part | Only an HMAC of `BODY` or `TIME.BODY` with a key from `environment` is verified. | `comparison/signature_of_other_scheme_matches.py` |
+| MUTANT-2, in part | A constant `jti` matches. Without `iat`, only the digits of `exp` are counted. | `comparison/constant_jti_or_past_expiry_matches.py` |
+| MUTANT-13, in part | A producer's `acks`, login and use of transactions are not compared. | `stores/kafka_producer_without_acks_matches.py` |
+| RELAY-7, in part | Without `source_url` or `topics`, the Kafka sink knows neither production's topics nor their partitions, so a client can drop a wrong message before it is compared. The report lists that sink as untested, and the gate passes. [No run decides it](bugs/relay-7-message-dropped-by-client.md). | `stores/kafka_message_dropped_by_client_matches.py` |
 | MUTANT-4 | Calls are compared without their order and their times. No recording says which calls depend on each other. | `comparison/call_sequence_matches.py` |
 | MUTANT-6 | The race check holds Redis writes only once, at the lock's `SET`, so a read and a write after an early unlock never overlap. | `concurrency/broken_redis_lock_passes_gate.py` |
 | MUTANT-11 | No metric of the gate counts a side's open database connections. | `database/connection_leak_passes_gate.py` |
 | REVIEW-12 = M9 = VALUE-1, in part | A wrong constant between two random parts of varying length can match if it has under 4 bytes, or first differs after the field's first 1,024 draws. One round then suffices. | `a_short_wrong_constant_between_parts_of_varying_length_is_no_match` |
-| DURATION-1, in part | A constant whose change is at least 10 ms in some unit, and fits the sides' latencies (the virtual ones, unless `virtual_clock = false`), is taken as a duration (`diff/src/profile/duration.rs`). |  |
-| ROUTE-6, in part | A password hash is verified only for bcrypt, Argon2, Django's and Werkzeug's formats, without a pepper, and if the policy redacts the password. |  |
+| DURATION-1, in part | A constant whose change is at least 10 ms in some unit, and fits the sides' latencies (the virtual ones, unless `virtual_clock = false`), is taken as a duration (`diff/src/profile/duration.rs`). | `comparison/constant_that_fits_latency_matches.py` |
+| ROUTE-6, in part | A password hash is verified only for bcrypt, Argon2, Django's and Werkzeug's formats, without a pepper, and if the policy redacts the password. | `verdicts/hash_of_wrong_password_in_other_format_matches.py` |
 | M15, VALUE-4, in part | Not compared: the number of context-free calls and of reads from a stub, such a read without `baggage` after a timer or at a start, and a signature other than AWS's over a random value. A replica that is [listed in `addresses`](bugs/m15-replica-in-addresses.md) accepts writes. | `a_replica_that_is_listed_in_addresses_refuses_writes` |
 | ROUTE-2, in part | The worker can verify only tokens whose key is a value of `environment`. A change between asymmetric keys, or keys in code or files, matches. | `a_change_between_two_unknown_signing_keys_is_a_mismatch` |
 | REFUSAL-1, in part | A request that waits for a timer before it responds can match despite a refused connection, if a job tries the same destination. The gate still fails. A refusal after the first timer counts as a late effect. |  |
 | EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too. |  |
-| TRIAL-4, in part | The gate has no limit for latency that is only waiting. Statements are not counted on a private database, or after a timer that follows the response. An increase behind a response cache is not confirmed. |  |
+| TRIAL-4, in part | The gate has no limit for latency that is only waiting. Statements are not counted on a private database, or after a timer that follows the response. An increase behind a response cache is not confirmed. | `verdicts/waiting_candidate_passes_gate.py` |
 | TIMERS-6, in part | A 5xx status is cleared in a request that followed a reset of the clock if the reset causes the same status and body, even if it has a second cause. |  |
 | RETEST-8 | A response with the ID of another of the request's own transactions matches, as an outdated `xmin` does. | `comparison/outdated_row_version_matches.py` |
 | TIMERS-2 = RECHECK-9, in part | On a private database, a missing `ROLLBACK` passes the gate if the pool closes idle connections, and a job also ends its transactions by disconnecting. Such a database reports no statements. |  |
@@ -96,22 +96,22 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | S2, in part | A cleared boolean that is sent only when true shows its value by its presence, unless it is a redacted `flag`. That type does not cover multipart forms, and drafts do not give it to JSON columns. | `a_boolean_that_json_omits_if_false_is_stored_alike_for_both_values` |
 | S3, in part | The detectors do not find names, addresses or bare numbers in a kept field without a type, nor a single name in a `label`. | `a_name_in_a_kept_field_is_tokenized` |
 | S4, in part | Names, numbers and passwords outside connection strings and URLs are copied with the schema. Tokens there would cause false mismatches and violate checks. | `a_literal_in_the_schema_is_masked` |
-| S6, in part | Not hidden: a secret in a mount, a printed fragment from the middle of a value, and an argument of common words or up to 5 digits in all. |  |
-| MASK-4, in part | `setup` takes a customer's subdomain for a provider's if it is an English word, and a customer's own domain if no sampled request or row has its URL. |  |
-| ROUTE-3, in part | A draft keeps a secret in a path that no tokenized unique column has, if it has up to 3 digits, falls into its table's range of keys, or is named like an ID. Without such a table, one of 4 digits or in any key's range is kept in a decision. It cannot be told from a key. |  |
-| DRAFT-1, in part | A setting that a person or the trial keeps has the type `word`, which admits a password that is a dictionary word. A `value` in a catalog's JSON is kept, in a decision, if it has common words and numbers. |  |
+| S6, in part | Not hidden: a secret in a mount, a printed fragment from the middle of a value, and an argument of common words or up to 5 digits in all. | `masking/argument_of_common_words_stored.py` |
+| MASK-4, in part | `setup` takes a customer's subdomain for a provider's if it is an English word, and a customer's own domain if no sampled request or row has its URL. | `masking/draft_names_customer_subdomain.py` |
+| ROUTE-3, in part | A draft keeps a secret in a path that no tokenized unique column has, if it has up to 3 digits, falls into its table's range of keys, or is named like an ID. Without such a table, one of 4 digits or in any key's range is kept in a decision. It cannot be told from a key. | `masking/draft_keeps_path_secret_in_key_range.py` |
+| DRAFT-1, in part | A setting that a person or the trial keeps has the type `word`, which admits a password that is a dictionary word. A `value` in a catalog's JSON is kept, in a decision, if it has common words and numbers. | `public/word_type_keeps_dictionary_password.py` |
 | S7 | Deterministic, format-preserving tokens of short values can be guessed. Drafts redact only small special-category domains. | `no_short_value_is_its_own_token` |
 | S8, in part | Certificates never expire, and are revoked only by replacing the authority. The chart's workers are `Unconfined` by default. | `a_certificate_expires` |
 | CONNECT-25, in part | With a `sample_ratio` between 0 and 1, the calls of a request without the session cookie precede the cookie that decides, so they are saved. | `a_request_that_creates_an_unsampled_session_has_no_calls_copied` |
 | REVIEW-6, in part | So are those of a request whose offer of h2c, TLS or HTTP is then accepted. | `a_request_whose_offer_of_tls_is_accepted_has_no_calls_copied` |
 | PUBLIC-4, in part | A card number is stored in a field whose sampled IDs have 14 to 16 digits and start with 0 or 2 to 6, if its decision is kept. One in ten IDs with a card's prefix also has its checksum. |  |
-| PUBLIC-9, in part | A typed field admits a name of two common words in lower case, such as `bill long`. It cannot be told from a label. |  |
-| PUBLIC-12, in part | A verdict can show a secret from a mount, or a value of `environment` with under 8 characters, or under 4 if its variable is named like a secret. Nothing marks those as secrets. |  |
-| ADOPT-9, in part | A draft keeps the slugs of a table that looks like a catalog, if all sampled names are dictionary words. They are listed in a decision. Such a table cannot be told from a catalog. |  |
+| PUBLIC-9, in part | A typed field admits a name of two common words in lower case, such as `bill long`. It cannot be told from a label. | `public/typed_field_keeps_lowercase_name.py` |
+| PUBLIC-12, in part | A verdict can show a secret from a mount, or a value of `environment` with under 8 characters, or under 4 if its variable is named like a secret. Nothing marks those as secrets. | `public/short_or_mounted_secret_in_verdict.py` |
+| ADOPT-9, in part | A draft keeps the slugs of a table that looks like a catalog, if all sampled names are dictionary words. They are listed in a decision. Such a table cannot be told from a catalog. | `adoption/draft_keeps_slugs_of_dictionary_names.py` |
 | LIMIT-10 | Somebody with a test file who guesses a word that the control printed can recognize its token. A test must find the tokens without the key ([the options](draft-evidence.md)). |  |
 | OPERATOR-7, in part | If a snapshot node is killed between a snapshot's upload and its registration, and that policy is then replaced, the snapshot and its change log stay until the preceding generation expires. It looks like a generation that restored controllers have lost. |  |
-| ONBOARD-9, in part | A draft takes personal keys for fields if no sampled personal field has them, and they are fewer than six or in most of their objects. They cannot be told from fields in another language. |  |
-| ONBOARD-10, in part | A draft gives no type to a kept text column whose check lists its labels, so it stores any text once production drops that check. A token of a label that is added later would violate the check. |  |
+| ONBOARD-9, in part | A draft takes personal keys for fields if no sampled personal field has them, and they are fewer than six or in most of their objects. They cannot be told from fields in another language. | `adoption/draft_keeps_few_user_names_as_keys.py` |
+| ONBOARD-10, in part | A draft gives no type to a kept text column whose check lists its labels, so it stores any text once production drops that check. A token of a label that is added later would violate the check. | `adoption/draft_keeps_text_after_dropped_check.py` |
 | ONBOARD-3, in part | A run's summary keeps the names of fields, tables and refused destinations past retention, until `run delete`. A purge removes only the examples' values. |  |
 | PAGES-4 | The trial of `setup`, and `calibrate`, write the unmasked values that they test to `DATA_DIRECTORY/calibrate` until they end. Mount a tmpfs there to avoid it. That directory also gets images and whole snapshots, so moving it to memory by default could exhaust a gateway's host. | `operations/calibrate_writes_unmasked_values.py` |
 
@@ -153,7 +153,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| ADOPT-7, in part | A candidate that newly checks a token's constant prefix is blamed, unless [masking keeps](../docs/masking.md#tokens) that prefix. The set is small, since a short word can be a name. |  |
+| ADOPT-7, in part | A candidate that newly checks a token's constant prefix is blamed, unless [masking keeps](../docs/masking.md#tokens) that prefix. The set is small, since a short word can be a name. | `adoption/check_of_masked_prefix_is_mismatch.py` |
 | ONBOARD-5, in part | Once production has applied the candidate's migration, the candidate reads tokens in each new column that the policy has no rule for, and can be blamed for them. Add those rules before the run. Nothing tells which columns only the candidate has read. | `runbook/applied_migration_fails_correct_candidate.py` |
 | ENGINE-4, in part | A path that production's own version takes at random fails the gate if the control takes it neither in the run nor in 512 further executions, or by chance. |  |
 | SQL-3, in part | The rows of an added trigger can appear twice for a write that was made while the change log had stopped. |  |
@@ -164,7 +164,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | FAULT-9, in part | A request that is repeated more than 15 s later sees an update that only the candidate made in it. Older differences are folded, and only its inserts are left out. |  |
 | HISTORY-23, in part | The candidate's memory keeps a write that failed in production. Only that session's reads are excused, so another session's is a mismatch. Read from the code (`check_remembered_write`). |  |
 | FAULT-14, in part | A read of an added table can be a mismatch if the copy of another session's write was dropped. |  |
-| SQL-17, in part | A PL/pgSQL assignment of `CURRENT_TIMESTAMP` that directly follows a procedure's `COMMIT` gets the real time. |  |
+| SQL-17, in part | A PL/pgSQL assignment of `CURRENT_TIMESTAMP` that directly follows a procedure's `COMMIT` gets the real time. | `sql/current_timestamp_after_commit_is_real.py` |
 | SQL-12, in part | The error of a transaction that an earlier execution left open can stay in a service's memory, as in a circuit breaker. It causes no restart, since a service can have one in each request. |  |
 | PROTOCOL-7, in part | A difference that is caused by a wall clock that goes back or stands still is blamed, unless it is a 5xx status or a tie among one table's rows. Only those two are repeated on a forward-only or running clock. |  |
 | LIMIT-5 | `GETDEL` or `GETEX` in place of a deletion or renewal that depends on a read is a mismatch. A command that finds nothing is a write, and the conditional one is never sent. [A fix was undone](bugs/retest-3-placeholder-hides-condition.md). | `stores/conditional_redis_write_is_mismatch.py` |
@@ -176,13 +176,13 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | PATCH-1, in part | A request that uses the table of a refused change runs on the snapshot, so its reads of other sessions' later inserts get no conclusive verdict. A required column is still refused if it has a domain, or is a date or UUID that never had a default. |  |
 | CLOCKED-5, in part | A read can lack its route's first late write if production made that sooner than the serving pair's timer fires. That showed in 1 of 7 runs that tried to cause it, as one `not_reproduced` read, so it has no script ([the clock](capture-clock.md#late-writes-in-a-sessions-patch)). |  |
 | SAMPLE-1, in part | A list of random rows is `not_reproduced` if both sides draw the same rows in another order, as in 1 of 720 simulated requests. |  |
-| REVIEW-14, in part | A duration that covers only a part of the sides' difference in speed, or that is constant and changes by less than 10 ms, needs a `generated` rule. |  |
+| REVIEW-14, in part | A duration that covers only a part of the sides' difference in speed, or that is constant and changes by less than 10 ms, needs a `generated` rule. | `comparison/partial_duration_is_mismatch.py` |
 | ISSUER-4, RESTORE-4, in part | Calls to a stub that the candidate batches or samples are a mismatch unless the stub has `telemetry = true`, which their scripts now set. |  |
 | APPS-1, in part | Celery's heartbeat no longer stalls a run. But it, or another periodic write of the worker, can land in a request on one side or with another load average. That made 2 of 368 pretix requests `not_reproduced`, which fails its own gate. The [fix of TOKEN-2](bugs/token-2-job-during-request.md) may cover it, but pretix was not run again. |  |
 | REDIS-1, in part | A value that only the candidate caches in Redis is a mismatch if another session's request has invalidated it and was not copied. |  |
 | RECHECK-11, in part | A candidate that starts to buffer the answers of a two-way gRPC stream is a mismatch, even if no client waited for them. A capture shows order, not cause. |  |
 | RECHECK-13, in part | A random delay of under about 2% of the writes can be blamed until the control has had one too. It cannot be told from a delay that needs the serving process's memory. |  |
-| XID-1, in part | `xmin` in a response differs between the sides if the change log or a patch wrote the row, and so does any transaction ID on a private database. Add an `ignore` rule. |  |
+| XID-1, in part | `xmin` in a response differs between the sides if the change log or a patch wrote the row, and so does any transaction ID on a private database. Add an `ignore` rule. | `database/transaction_id_of_logged_row_is_blamed.py` |
 | F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. It did not reproduce: a response with 4,096 such choices was inconclusive in three runs. With 16,384, one run did not finish in 240 s. |  |
 
 ## Missing verdicts
@@ -194,7 +194,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | B12 | No state reproduces a request with another's commit between its transactions. File times stay real. | `verdicts/commit_between_transactions_is_inconclusive.py` |
 | HISTORY-19, in part | A candidate that starts to read a Redis key gets `state` while the snapshot's value of that key is outdated. |  |
 | POLL-1 | An executor has one request in flight, so a long poll that only another request can end, through the process's memory, is `control_failed`. | `long_polls_that_only_another_request_ends_match` |
-| ENGINE-1, in part | A transaction that only the candidate leaves open fails the gate, but its request is `unverified_rows` instead of a mismatch. Inferred: uncommitted rows are not read. |  |
+| ENGINE-1, in part | A transaction that only the candidate leaves open fails the gate, but its request is `unverified_rows` instead of a mismatch. Inferred: uncommitted rows are not read. | `engine/missing_rollback_is_inconclusive.py` |
 | SPLIT-1, in part | With a random choice between two providers, a route's first request is inconclusive if the control takes the other path in all of its 8 rounds. |  |
 | DRAFT-2 | An HTML page that mixes kept values with tokens is `masking` under a draft, as is pretix's shop page. The trial of `setup` cannot repair a request that is not repeatable, and is skipped above 1 GiB. |  |
 | WIRE-4, in part | A context-free recording is not found by its route if an earlier release saved it, or if the search of tiered objects takes over 5 s. |  |
@@ -204,10 +204,10 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | LEAK-16, in part | Without the type `phone`, which drafts write only if the sample has a number in both spellings, and for the fields that join it, landlines outside 15 countries and numbers of 7 digits have another token without their `+`. | `a_landline_number_has_one_token_with_and_without_its_plus` |
 | RELAY-11, in part | A placeholder for a secret in a call's query, body or an unknown header gives `masking`. A name such as `key` does not tell a secret from data. | `a_placeholder_for_a_secret_in_the_query_of_a_call_matches` |
 | ENDURANCE-2, in part | Dropping partitions with over 100,000 rows, or replacing a view, a function or a policy, ends the change log until the next generation. Renames, rewrites, other column types and the truncation of one partition reload that server. The follower cannot add a check whose expression has several lines in the dump to an existing table. |  |
-| SQL-7 = ENGINE-18, in part | A request whose rows tie only on the frozen clock of the database or the service is `clock`, and no match. The running clock only shows that the difference needs the frozen one. |  |
+| SQL-7 = ENGINE-18, in part | A request whose rows tie only on the frozen clock of the database or the service is `clock`, and no match. The running clock only shows that the difference needs the frozen one. | `sql/tie_on_frozen_clock_is_inconclusive.py` |
 | ONBOARD-13, in part | Unedited drafts of Directus and Wagtail leave needed decisions masked, such as `item` and `parent`, and those requests are inconclusive. `item` also holds the IDs of share links. |  |
 | RETEST-24 | A draft takes an object with six or more optional fields outside the dictionary for a map, and tokenizes its keys. Production's own version was then `state` in 14 of 14 requests. It is the cost of the [fix of ONBOARD-9](bugs/onboard-9-repeated-names-as-keys.md), in `list_data_keys` (`audit/src/suggest/keys.rs`). |  |
-| PUBLIC-13, in part | A draft tokenizes the whole last segment of `/items/7;jsessionid=ID`, so that request gets no verdict. A segment has only one parameter. |  |
+| PUBLIC-13, in part | A draft tokenizes the whole last segment of `/items/7;jsessionid=ID`, so that request gets no verdict. A segment has only one parameter. | `public/draft_tokenizes_id_with_jsessionid.py` |
 | RECOVERY-1, unverified | After three kills of the worker, 344 of 844 verdicts of django-oscar were inconclusive, and that run has not been repeated. One cause of such verdicts is [fixed](bugs/recovery-1-measurement-not-due.md), and the promise check has not confirmed that it was the only one. |  |
 | ORDERS-2 | In one run of the `orders` benchmark, 42 of 965 reads of a wrong added column were `not_reproduced` instead of mismatches. Not diagnosed. Each reproduced production on its first state, and three earlier runs had none. |  |
 | PAGES-5, in part | A Connect call over `GET` does not replay if its message is compressed in the URL. The message is tokenized as text, since the masker compresses nothing again. |  |
