@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use shadowtee_capture::{Capture, CaptureId, CaptureKind, Record, SessionId, Timestamp};
 use shadowtee_cluster::{Generation, Run};
-use shadowtee_config::{CompareRule, Config, WorkerConfig};
+use shadowtee_config::{CompareRule, Config, OverlayBackend, WorkerConfig};
 use shadowtee_log::LogClient;
 use shadowtee_rpc::Transport;
 use shadowtee_verdict::Comparison;
@@ -33,10 +33,18 @@ pub struct InputChanges {
     pub rewrite_capture: Option<Box<dyn Fn(&mut Capture)>>,
 }
 
+/// Where the experiments write.
+pub struct ExperimentPaths {
+    /// On a tmpfs, for the overlays and the services' output.
+    pub overlay_directory: PathBuf,
+    /// For the services' unpacked images, which have none of production's values.
+    pub image_directory: PathBuf,
+}
+
 /// The sessions that the experiments replay.
 pub struct ExperimentRunner<'a> {
     node: (&'a Config, &'a Path, &'a Transport),
-    directory: PathBuf,
+    paths: ExperimentPaths,
     context_count: Cell<usize>,
     log: RunLog,
     run: Run,
@@ -48,29 +56,20 @@ pub struct ExperimentRunner<'a> {
 
 impl<'a> ExperimentRunner<'a> {
     /// Fetches each of `sessions` through its timestamp. Those that are on another generation than
-    /// the earliest, or that retention has purged, are left out. `directory` receives the overlays.
+    /// the earliest, or that retention has purged, are left out.
     pub async fn load(
         node @ (config, _, transport): (&'a Config, &'a Path, &'a Transport),
         mut run: Run,
         generations: &[Generation],
         sessions: &[(SessionId, Timestamp)],
-        directory: PathBuf,
+        paths: ExperimentPaths,
     ) -> Result<Self, ReplayError> {
         run.spec.candidate = run.spec.control.clone().ok_or(ReplayError::NoControl(run.id))?;
         let client = LogClient::new(transport, config);
         let log = RunLog { client, call_window: run.spec.replay.call_window };
         let (generation, sessions) = fetch_sessions(&log, &run, generations, sessions).await?;
         let context_count = Cell::new(0);
-        Ok(Self {
-            node,
-            directory,
-            context_count,
-            log,
-            run,
-            generation,
-            sessions,
-            shared_calls: None,
-        })
+        Ok(Self { node, paths, context_count, log, run, generation, sessions, shared_calls: None })
     }
 
     /// Takes requests and calls from `records`, which no log has, and which are in the order of their timestamps.
@@ -79,7 +78,7 @@ impl<'a> ExperimentRunner<'a> {
         run: Run,
         generation: Option<Generation>,
         records: Vec<Record>,
-        directory: PathBuf,
+        paths: ExperimentPaths,
     ) -> Self {
         let (mut requests, mut shared_calls) = (Vec::new(), Vec::new());
         let mut calls = HashMap::<_, Vec<_>>::new();
@@ -101,16 +100,18 @@ impl<'a> ExperimentRunner<'a> {
         let client = LogClient::new(transport, config);
         let log = RunLog { client, call_window: run.spec.replay.call_window };
         let (context_count, shared_calls) = (Cell::new(0), Some(shared_calls));
-        Self { node, directory, context_count, log, run, generation, sessions, shared_calls }
+        Self { node, paths, context_count, log, run, generation, sessions, shared_calls }
     }
 
     /// Creates a context that shares no database image with another.
     fn create_context(&self, run: Run) -> Result<Rc<RunContext>, ReplayError> {
         let (config, config_path, transport) = self.node;
         self.context_count.update(|count| count + 1);
-        let directory = self.directory.join(self.context_count.get().to_string());
+        let name = self.context_count.get().to_string();
+        let directory = self.paths.overlay_directory.join(&name);
         let buffer_bytes = WorkerConfig::default().buffer_bytes;
-        let host = Host::open(config, config_path, transport, directory, buffer_bytes)?;
+        let mut host = Host::open(config, config_path, transport, directory, buffer_bytes)?;
+        host.sandbox_spec.image_directory = Some(self.paths.image_directory.join(name));
         let is_local = self.shared_calls.is_some();
         let inputs = is_local.then(|| Rc::new(LocalInputs::from_sessions(self.sessions.clone())));
         RunContext::create_with_inputs(host.into(), run, "experiment", true, inputs)
@@ -137,6 +138,13 @@ impl<'a> ExperimentRunner<'a> {
         let mut run = self.run.clone();
         run.spec.replay.executor_count = 1;
         run.spec.compare.rules.extend(rules);
+        if let Some(database) = &mut run.spec.database {
+            // A tmpfs has no reflinks.
+            let named = database.named_databases.values_mut().map(|it| &mut it.overlay_backend);
+            for backend in named.chain([&mut database.overlay_backend]) {
+                backend.take_if(|it| *it == OverlayBackend::Reflink);
+            }
+        }
         let context = self.create_context(run)?;
         context.input_changes.replace(changes);
         let is_target = |request: &RecordedRequest| is_selected(request.record.header.id);

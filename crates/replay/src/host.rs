@@ -27,7 +27,7 @@ const LOCK_FILE: &str = "lock";
 const MEMORY_LIMIT_PATH: &str = "/sys/fs/cgroup/memory.max";
 
 /// Returns the bytes of the machine's memory, or the container's limit if that is lower.
-pub(crate) fn read_memory_size() -> u64 {
+pub fn read_memory_size() -> u64 {
     let system = rustix::system::sysinfo();
     let limit = fs::read_to_string(MEMORY_LIMIT_PATH).ok().and_then(|it| it.trim().parse().ok());
     limit.unwrap_or(u64::MAX).min(system.totalram * u64::from(system.mem_unit))

@@ -4,6 +4,7 @@ that a token spoils the verdict."""
 import json
 import subprocess
 import time
+from pathlib import Path
 
 from deployment import Deployment, HarnessError
 
@@ -73,6 +74,8 @@ def start_experiment(deployment):
 
 
 def list_files_with_value(deployment):
-    command = ["grep", "-rlFa", "--devices=skip", STORED_VALUE, "data"]
+    """List the files with `STORED_VALUE` in the data directory and in the experiments' shared memory."""
+    directories = ["data", *Path("/dev/shm").glob("shadowtee-experiment-*")]
+    command = ["grep", "-rlFa", "--devices=skip", STORED_VALUE, *directories]
     result = subprocess.run(command, cwd=deployment.directory, capture_output=True, text=True)
     return result.stdout.split()

@@ -1,5 +1,6 @@
 //! `shadowtee calibrate`
 
+mod directory;
 mod experiments;
 mod proposal;
 mod search;
@@ -13,13 +14,12 @@ use anyhow::{Context, bail, ensure};
 use shadowtee_audit::DatabaseSample;
 use shadowtee_capture::RunId;
 use shadowtee_cluster::Run;
-use shadowtee_config::Config;
 use shadowtee_masking::{Key, Masker, Policy};
 use shadowtee_replay::ExperimentRunner;
 use shadowtee_rpc::{Role, Transport};
-use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
+pub(super) use self::directory::{ExperimentDirectory, list_abandoned_directories};
 use self::experiments::{Experiments, Findings};
 use self::proposal::Proposal;
 pub(super) use self::search::find_needed_changes;
@@ -94,13 +94,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Creates a directory for overlays, which `teardown` removes if the process is killed.
-pub fn create_experiment_directory(config: &Config) -> std::io::Result<TempDir> {
-    let parent_directory = config.cluster.data_directory.join("calibrate");
-    std::fs::create_dir_all(&parent_directory)?;
-    TempDir::with_prefix_in(OVERLAY_PREFIX, parent_directory)
-}
-
 async fn run_experiments(
     Admin { config, controller, .. }: &Admin,
     arguments: &Arguments,
@@ -119,13 +112,13 @@ async fn run_experiments(
         Some(database) => Some(DatabaseSample::read(database, SAMPLED_ROW_COUNT).await?),
         None => None,
     };
-    let directory = create_experiment_directory(config)?;
+    let directory = ExperimentDirectory::create(config)?;
     let transport = Transport::new(Role::Admin, config.cluster.credentials_directory.as_deref())?;
     let host = (config, &*std::path::absolute(&arguments.config.config)?, &transport);
     let generations = controller.list_generations().await?;
-    let path = directory.path().into();
+    let paths = directory.get_runner_paths();
     let experiments = Experiments {
-        runner: ExperimentRunner::load(host, run, &generations, &selection.sessions, path).await?,
+        runner: ExperimentRunner::load(host, run, &generations, &selection.sessions, paths).await?,
         selection,
         key,
         policy,
@@ -135,7 +128,7 @@ async fn run_experiments(
         started_count: Cell::new(0),
     };
     tokio::select! {
-        findings = experiments.find_changes() => findings,
+        findings = directory.limit_size(experiments.find_changes()) => findings,
         () = experiments.show_progress() => unreachable!("the progress bar never ends"),
     }
 }

@@ -27,7 +27,7 @@ use shadowtee_sandbox::SandboxSpec;
 use shadowtee_snapshot::{Progress, SnapshotBuilder};
 use shadowtee_verdict::{Verdict, VerdictKind};
 
-use crate::commands::calibrate::{create_experiment_directory, find_needed_changes};
+use crate::commands::calibrate::{ExperimentDirectory, find_needed_changes};
 use crate::commands::run::build_control_spec;
 
 const REQUESTS_PER_ROUTE: usize = 2;
@@ -124,9 +124,10 @@ impl Trial<'_> {
         self.replay_count.update(|count| count + 1);
         print_diagnostic!("Trial {} of the draft on the control", self.replay_count.get());
         let mut masker = Masker::new(&self.key, &Policy::parse(text)?);
-        let directory = create_experiment_directory(self.node.0)?;
+        let directory = ExperimentDirectory::create(self.node.0)?;
         let start = self.captures[0].1 - Duration::from_secs(3600);
-        let generation = self.create_generation(&masker, directory.path(), start).await?;
+        let generation = self.create_generation(&masker, directory.path(), start);
+        let generation = directory.limit_size(generation).await?;
         let policy =
             ActivePolicy { text: masker.policy().text().into(), fingerprint: masker.fingerprint() };
         let run = Run {
@@ -146,15 +147,16 @@ impl Trial<'_> {
         let masked =
             self.captures.iter().filter_map(|(raw, time)| masker.mask_capture(raw, *time).ok());
         let records = masked.map(|capture| capture.into_record()).collect();
-        let path = directory.path().join("replay");
-        let runner = ExperimentRunner::from_records(self.node, run, generation, records, path);
+        let paths = directory.get_runner_paths();
+        let runner = ExperimentRunner::from_records(self.node, run, generation, records, paths);
         let requests = match requests {
             Some(requests) => requests,
             None => select_requests(&runner.list_captures()?),
         };
         let is_selected = |id| requests.contains(&id);
         let experiment = runner.run_experiment(is_selected, InputChanges::default(), Vec::new());
-        Ok(experiment.await?.into_iter().map(|comparison| comparison.verdict).collect())
+        let comparisons = directory.limit_size(async { Ok(experiment.await?) }).await?;
+        Ok(comparisons.into_iter().map(|comparison| comparison.verdict).collect())
     }
 
     /// Returns the verdicts of a selection under the policy `text`. It joins the requests that share cookies

@@ -18,7 +18,7 @@ pub const SUBDIRECTORIES: [(&str, &str); 8] = [
     ("log", "captures and verdicts"),
     ("snapshots", "snapshots"),
     ("worker", "overlays and the services' output"),
-    ("calibrate", "overlays of an interrupted calibration"),
+    ("calibrate", "files of an interrupted calibration"),
     ("replay", "overlays of an interrupted `shadowtee replay`"),
     ("controller", "runs and settings"),
     ("agent", "agents' sockets"),

@@ -18,6 +18,7 @@ use shadowtee_logging::{print_diagnostic, print_status};
 use shadowtee_rpc::{Role, Transport};
 
 use self::entries::{SUBDIRECTORIES, remove_own_entries};
+use super::calibrate::list_abandoned_directories;
 use super::doctor::find_listening_address;
 use super::options::ConfigOption;
 use super::output::{print_json, print_table};
@@ -214,6 +215,18 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 .with_context(|| format!("cannot remove {}", directory.display()))?;
             items.extend(size.map(|size| (content, directory.display().to_string(), size)));
         }
+    }
+    for directory in list_abandoned_directories() {
+        let size = ByteSize(shadowtee_overlay::get_directory_size(&directory)?);
+        if arguments.yes {
+            std::fs::remove_dir_all(&directory)
+                .with_context(|| format!("cannot remove {}", directory.display()))?;
+        }
+        items.push((
+            "unmasked files of a killed experiment",
+            directory.display().to_string(),
+            size,
+        ));
     }
     if arguments.json {
         let items: Vec<_> = items.iter().map(|(content, path, size)| json!({ "content": content, "path": path, "bytes": size.0 })).collect();
