@@ -37,6 +37,7 @@ mod scope;
 mod selector;
 mod text;
 mod timestamp;
+mod token_terms;
 mod unowned;
 mod value;
 mod walk;

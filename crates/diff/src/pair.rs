@@ -30,6 +30,7 @@ use crate::scope::{Scope, insert_field};
 use crate::selector::{is_cleared_boolean, is_field_kept};
 use crate::text::{Term, align_terms, is_separator, join_pieces, list_value_pairs};
 use crate::timestamp::{ClockSpan, Time, parse_unix_time};
+use crate::token_terms::remove_token_terms;
 use crate::value::{Decimal, Value};
 use crate::walk::{Delta, Operand, Walker};
 
@@ -542,6 +543,9 @@ impl<'a> Pair<'a> {
             (terms, is_token) => join_pieces(reference, actual, terms, is_token),
         };
         terms.retain(|term| !has_random_key.get() || !self.is_mapped(term.reference, term.actual));
+        if matches!(self.relation, Relation::Sides) {
+            remove_token_terms(masker, &mut terms);
+        }
         (terms, has_time)
     }
 

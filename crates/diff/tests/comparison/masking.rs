@@ -319,3 +319,24 @@ fn a_redacted_binary_response_is_compared_with_the_controls() {
         }
     }
 }
+
+#[test]
+fn the_token_of_the_controls_constant_matches_unless_it_can_be_a_chance() {
+    let mismatch = "mismatch; body.order_id changed";
+    for (constant, stored, expected) in [
+        ("USD", "USD", "match"),
+        ("In Progress", "In Progress", "match"),
+        ("USD", "EUR", mismatch),
+        ("In Progress", "In Transfer", mismatch),
+        ("no", "no", mismatch),
+        ("250", "250", mismatch),
+    ] {
+        let mut session = Session::with_policy(POLICY);
+        let token = session.masker.as_ref().unwrap().tokenize_text(stored);
+        let description = session.describe_service("POST /orders", |execution| {
+            let value = execution.select(constant, &token);
+            respond_ok(&format!(r#"{{"order_id":"{value}"}}"#))
+        });
+        assert_eq!(description, expected, "{constant} against the token of {stored}");
+    }
+}
