@@ -13,6 +13,7 @@ dictionary word in most of its objects. A column's name is never rare. `policy c
 
 **Tests.** `adoption/draft_keeps_repeated_user_names_as_keys.py`, `a_draft_names_no_repeated_key_of_a_map_and_the_check_finds_those_of_an_earlier_draft`, `a_draft_names_no_key_that_a_personal_column_has_as_a_value`.
 
-**Cost.** An object that has mostly optional fields outside the dictionary, six or more, is taken for a map (RETEST-24, open).
+**Cost.** An object that has mostly optional fields outside the dictionary, six or more, is taken for a map (RETEST-24, open, `adoption/draft_masks_optional_field_names.py`). Its sample has the shape of a map of user
+names, with equal counts and equal types of values. A rule for keys that another field has as its value would also keep the user names of a field such as `by`, so none was built.
 
 **Limit.** If no sampled personal field has them, fewer than six names, or names that most of their objects have, cannot be told from fields.

@@ -48,7 +48,13 @@ struct TableChecker<'a> {
 
 /// Whether a constraint limits a column to a list of values.
 pub(crate) fn is_enum_check(kind: &ConstraintKind) -> bool {
-    matches!(kind, ConstraintKind::Check { expression } if expression.contains("= ANY"))
+    let ConstraintKind::Check { expression } = kind else { return false };
+    let code = String::from_iter(expression.split('\'').step_by(2));
+    let code = code.replace(" IS NOT NULL", "");
+    // A literal has left only its cast.
+    let is_closed =
+        |branch: &str| ["= ANY", " IS NULL", " = ::"].iter().any(|it| branch.contains(it));
+    code.contains("= ANY") && !code.contains("NOT ") && code.split(" OR ").all(is_closed)
 }
 
 /// Lists the constraints of `database` that `masker` violates.

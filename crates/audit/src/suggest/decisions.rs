@@ -9,8 +9,8 @@ use shadowtee_masking::{
 };
 
 use super::classify::{
-    CATALOG_BOOLEAN, CATALOG_NAME, CLEARED_BOOLEAN, COUNTRY, GRAPHQL_DOCUMENT, IDENTIFIER,
-    REFERENCE, SETTING, UNKNOWN_SUBJECT,
+    CATALOG_BOOLEAN, CATALOG_NAME, CLEARED_BOOLEAN, CONSTRAINED, COUNTRY, GRAPHQL_DOCUMENT,
+    IDENTIFIER, REFERENCE, SETTING, UNKNOWN_SUBJECT,
 };
 use super::draft::{Draft, Field};
 use super::reference_data::may_be_secret;
@@ -116,7 +116,14 @@ impl Draft {
             };
         let value_type = self.value_types.get(field).copied();
         let has_text = values.has_text() || matches!(value_type, Some("label" | "id"));
-        if (is_identifier && (has_text || is_unconfirmed_key)) || value_type == Some("id") {
+        // A key or a check does not show that a number is generated.
+        let is_constrained = |field: &Field| self.suggestions.get(field) == Some(&CONSTRAINED);
+        let needs_review = is_constrained(field)
+            || self.foreign_keys.iter().any(|[own, key]| own == field && is_constrained(key));
+        if (is_identifier && (has_text || is_unconfirmed_key))
+            || value_type == Some("id")
+            || needs_review
+        {
             Some(DecisionKind::KeptIdentifier)
         } else if suggestion == COUNTRY {
             Some(DecisionKind::KeptCountry)

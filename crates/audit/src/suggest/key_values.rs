@@ -15,6 +15,10 @@ use crate::{AuditError, DatabaseSample, Sample};
 
 /// Bounds the index scans of one column.
 const MAX_LOOKUP_COUNT: usize = 2000;
+/// Of a UUID that can be a credential, production gets only this start, such as `0e1f2a3b-4c5d-4e6f-`.
+const UUID_PREFIX_LENGTH: usize = 19;
+/// How many UUIDs of one cookie or header are looked up. One that is found joins it with the column.
+const MAX_CREDENTIAL_COUNT: usize = 64;
 
 /// The key columns that have each value.
 #[derive(Default)]
@@ -61,12 +65,58 @@ async fn select_stored_values(
         sample.local_rows,
         quote_identifier(&column.name),
     );
+    run_lookup(client, &query, values).await
+}
+
+/// Returns the only column of the result of `query`, whose parameter is `values`.
+async fn run_lookup(
+    client: &mut Client,
+    query: &str,
+    values: &[&str],
+) -> Result<Vec<String>, tokio_postgres::Error> {
     let transaction = client.transaction().await?;
     // A partial index may not cover the search.
     transaction.batch_execute("SET LOCAL statement_timeout = '10s'").await?;
-    let rows = transaction.query(&query, &[&values]).await?;
+    let rows = transaction.query(query, &[&values]).await?;
     transaction.commit().await?;
     Ok(rows.iter().map(|row| row.get(0)).collect())
+}
+
+/// Returns those of `credentials` that the `uuid` column `column` has.
+async fn select_stored_credentials<'a>(
+    client: &mut Client,
+    (sample, column): (&TableSample, &Column),
+    credentials: &'a BTreeSet<String>,
+) -> Result<Vec<&'a String>, tokio_postgres::Error> {
+    let name = quote_identifier(&column.name);
+    let query = format!(
+        "SELECT found.value FROM pg_catalog.unnest($1::pg_catalog.text[]) AS input (prefix), LATERAL \
+         (SELECT stored.{name}::pg_catalog.text FROM {} AS stored WHERE stored.{name} \
+          BETWEEN (input.prefix || '0000-000000000000')::pg_catalog.uuid \
+          AND (input.prefix || 'ffff-ffffffffffff')::pg_catalog.uuid LIMIT 16) AS found (value)",
+        sample.local_rows,
+    );
+    let prefixes = Vec::from_iter(credentials.iter().map(|it| &it[..UUID_PREFIX_LENGTH]));
+    let stored_values = HashSet::<String>::from_iter(run_lookup(client, &query, &prefixes).await?);
+    Ok(credentials.iter().filter(|it| stored_values.contains(&it.to_lowercase())).collect())
+}
+
+/// Lists the UUIDs in the cookies and headers of the inbound `samples`.
+fn list_credentials(samples: &[Sample]) -> BTreeSet<String> {
+    let mut masker = Masker::new(&Key::generate(), &Policy::default());
+    let requests =
+        samples.iter().filter(|it| it.template.is_none() && it.direction == Direction::Inbound);
+    let leaves = requests
+        .flat_map(|it| masker.list_fields(it.direction, &it.exchange).unwrap_or_default().leaves);
+    // A header such as `x-request-id` has a new UUID in each request, so each field has its own limit.
+    let mut values = HashMap::<_, BTreeSet<_>>::new();
+    for leaf in leaves.filter(|it| matches!(&*it.keys[0], "cookie" | "header")) {
+        let field_values = values.entry(leaf.keys).or_default();
+        if is_uuid(&leaf.value) && field_values.len() < MAX_CREDENTIAL_COUNT {
+            field_values.insert(leaf.value);
+        }
+    }
+    values.into_values().flatten().take(MAX_LOOKUP_COUNT).collect()
 }
 
 /// Lists the path segments of `samples`, and then the UUIDs in their queries and bodies. Other
@@ -104,8 +154,9 @@ pub async fn add_key_values(
             }
         }
     }
-    let inputs = list_lookup_values(samples);
-    for (index, source) in database.sources.iter().enumerate().filter(|_| !inputs.is_empty()) {
+    let (inputs, credentials) = (list_lookup_values(samples), list_credentials(samples));
+    let has_values = !inputs.is_empty() || !credentials.is_empty();
+    for (index, source) in database.sources.iter().enumerate().filter(|_| has_values) {
         let mut client = source.connect_for_rows().await?;
         for sample in database.tables.iter().filter(|sample| sample.origin.0 == index) {
             let table = &sample.table;
@@ -119,6 +170,14 @@ pub async fn add_key_values(
                     Vec::from_iter(values.filter(|it| parameter_type != "uuid" || is_uuid(it)));
                 let keys = [table.name.name.clone(), column.name.clone()];
                 let field = build_field(&table.name, &column.name);
+                if parameter_type == "uuid" && !column.is_generated && !credentials.is_empty() {
+                    let result =
+                        select_stored_credentials(&mut client, (sample, column), &credentials)
+                            .await;
+                    for value in result.unwrap_or_default() {
+                        draft.joins.add_value(&field, value);
+                    }
+                }
                 // After a timeout the values have no join, and so are tokenized.
                 let result =
                     select_stored_values(&mut client, sample, (column, parameter_type), &values)

@@ -8,7 +8,7 @@ use shadowtee_masking::{
     classify_table, exceeds_degrees, find_safe_kind, fits_kind, hash_redacted_password,
     identifies_person, is_dictionary_name, split_name_words,
 };
-use shadowtee_snapshot::{Column, ConstraintKind, QualifiedName, Table};
+use shadowtee_snapshot::{Column, ConstraintKind, QualifiedName, Table, ValueType};
 
 use super::classify::{
     AMOUNT, API_KEY, CONSTRAINED, COORDINATE, FOREIGN_KEY, IDENTIFIER, MIGRATION_HISTORY, MISFIT,
@@ -23,7 +23,7 @@ use super::value_summary::ValueSummary;
 use super::value_types::find_fallback_type;
 use crate::DatabaseSample;
 use crate::check::{is_credential_reference, is_enum_check};
-use crate::database::{TableSample, get_policy_name, get_scalar_type, list_fields};
+use crate::database::{TableSample, get_policy_name, get_scalar_type, list_fields, list_uuids};
 use crate::migration_history::is_migration_history;
 use crate::owners::PURCHASE_WORDS;
 use crate::reference_tables::list_reference_tables;
@@ -50,6 +50,8 @@ pub fn draft_tables(database: &DatabaseSample, personal_words: &PersonalWords, d
             } else {
                 let rows = list_fields(&mut sample.create_masker(&masker, column), column, values);
                 draft_column(sample, column, &rows, is_reference, personal_words, draft);
+                let field = build_field(&table.name, &column.name);
+                list_uuids(column, values).for_each(|value| draft.joins.add_value(&field, value));
             }
         }
         for constraint in &table.constraints {
@@ -112,6 +114,10 @@ fn draft_column(
         fields.insert(whole_column.clone(), ValueSummary::default());
     }
     if let Some(values) = fields.get_mut(&whole_column) {
+        if values.value_count == 0 {
+            list_unlisted_values(sample, column).for_each(|value| values.add_value(value));
+            values.is_observed |= values.value_count > 0;
+        }
         let texts = sample
             .list_columns()
             .filter(|(other, _)| other.name == column.name)
@@ -175,6 +181,26 @@ fn draft_column(
     }
 }
 
+/// Iterates over the sampled values of `column` for which the masker lists no leaf, and whose type admits personal
+/// data. It divides an array at each delimiter, even a quoted one.
+fn list_unlisted_values<'a>(
+    sample: &'a TableSample,
+    column: &'a Column,
+) -> impl Iterator<Item = &'a str> {
+    let is_array = matches!(column.value_type, ValueType::Array { .. });
+    let is_unlisted = match get_scalar_type(&column.value_type) {
+        ColumnType::Text { .. } => !matches!(column.value_type, ValueType::Scalar(_)),
+        ColumnType::Integer | ColumnType::Numeric => is_array,
+        ColumnType::Other(name) => name != "interval",
+        _ => false,
+    };
+    let columns = sample.list_columns().filter(move |it| is_unlisted && it.0.name == column.name);
+    let texts = columns.flat_map(|(_, values)| values).flatten();
+    let elements =
+        texts.flat_map(move |text| text.split(move |it| is_array && "{},\"".contains(it)));
+    elements.filter(|&element| element != "NULL")
+}
+
 /// Whether `value` is like `NativeAuthenticationMethod` in the table `authentication_method`.
 fn is_subclass_name(table: &Table, value: &str) -> bool {
     let model = table.name.name.to_upper_camel_case();
@@ -205,10 +231,14 @@ pub fn build_field(table: &QualifiedName, column_name: &str) -> Field {
     Field { section, keys: vec![column_name.into()] }
 }
 
-/// Records in `values` the labels that `kind` lists, if it is such a check.
+/// Records in `values` the labels that `kind` lists, if it is such a check and has each sampled value.
 fn add_enum_check(kind: &ConstraintKind, values: &mut ValueSummary) {
     if let ConstraintKind::Check { expression } = kind
         && is_enum_check(kind)
+        && let list = expression.to_lowercase()
+        && values
+            .list_texts()
+            .all(|it| list.contains(&it.trim().to_lowercase().replace('\'', "''")))
     {
         values.has_enumeration = true;
         expression.split('\'').skip(1).step_by(2).for_each(|label| values.declare_label(label));
@@ -235,7 +265,7 @@ fn classify_column(
     if let ColumnType::Enum(labels) = &column_type {
         labels.iter().for_each(|label| values.declare_label(label));
     }
-    for constraint in table.constraints.iter().filter(|it| it.columns == keys) {
+    for constraint in table.constraints.iter().filter(|it| it.columns == keys && it.is_validated) {
         add_enum_check(&constraint.kind, values);
     }
     let is_binary = matches!(column_type, ColumnType::Bytea | ColumnType::Inet | ColumnType::Json);

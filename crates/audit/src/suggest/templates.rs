@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shadowtee_masking::{has_only_state_words, is_common_name};
+use shadowtee_masking::{
+    Key, Masker, Policy, has_only_state_words, is_common_name, is_dictionary_name,
+};
 
 use super::draft::Draft;
 use super::keys::PersonalWords;
@@ -73,6 +75,34 @@ fn get_noun(prefix: &str) -> String {
     prefix.rsplit('/').next().unwrap_or_default().trim_end_matches('s').replace(['-', '.'], "_")
 }
 
+/// The method of a sample, the number of its path's segments, and the keys of its bodies.
+type Shape = (String, usize, BTreeSet<Vec<String>>);
+
+fn list_shapes(samples: &[Sample]) -> Vec<Shape> {
+    let mut masker = Masker::new(&Key::generate(), &Policy::default());
+    let get_shape = |Sample { direction, exchange, .. }: &Sample| {
+        let mut keys = masker.list_fields(*direction, exchange).unwrap_or_default().key_paths;
+        keys.retain(|keys| matches!(&*keys[0], "request" | "response"));
+        (exchange.request.method.to_string(), exchange.request.path().matches('/').count(), keys)
+    };
+    samples.iter().map(get_shape).collect()
+}
+
+/// Returns those of the unknown `siblings` at the start of a path that are the values of a parameter. A service can
+/// have many resources there, also in another language, but not many with one shape.
+fn list_leading_values<'a>(siblings: &BTreeMap<&Shape, BTreeSet<&'a str>>) -> BTreeSet<&'a str> {
+    let is_name = |segment: &&&str| !is_dictionary_name(segment);
+    let has_many_names = |segments: &&BTreeSet<&str>| {
+        segments.iter().filter(is_name).count() > MAX_LITERAL_SIBLING_COUNT
+    };
+    let mut values = BTreeSet::from_iter(siblings.values().filter(has_many_names).flatten());
+    if !values.is_empty() {
+        // An optional field or an error gives a value another shape.
+        values.extend(siblings.values().flatten().filter(is_name));
+    }
+    values.into_iter().copied().collect()
+}
+
 /// Returns each sample's template, deciding one segment index at a time.
 pub fn infer_templates(
     samples: &[Sample],
@@ -83,13 +113,14 @@ pub fn infer_templates(
         .iter()
         .map(|sample| sample.exchange.request.path().split('/').skip(1).collect())
         .collect();
-    let mut templates = vec![String::new(); samples.len()];
+    let (mut templates, shapes) = (vec![String::new(); samples.len()], list_shapes(samples));
     for index in 0..paths.iter().map(Vec::len).max().unwrap_or(0) {
         // The segments after each prefix that are neither IDs nor words that programs use.
         let mut unknown_siblings = BTreeMap::<String, BTreeSet<&str>>::new();
         // How many of the numbers after each prefix are not keys of records, and how many are.
         let mut number_counts = BTreeMap::<String, [usize; 2]>::new();
-        for (path, prefix) in paths.iter().zip(&templates) {
+        let mut siblings_by_shape = BTreeMap::<String, BTreeMap<_, BTreeSet<&str>>>::new();
+        for ((path, prefix), shape) in paths.iter().zip(&templates).zip(&shapes) {
             if let Some(number) = path.get(index).filter(|it| !it.is_empty() && is_number(it)) {
                 let is_key = draft.identifiers.is_record_key(&get_noun(prefix), number);
                 number_counts.entry(prefix.clone()).or_default()[usize::from(is_key)] += 1;
@@ -98,7 +129,12 @@ pub fn infer_templates(
             let segment = segment
                 .filter(|it| !is_number(it) && !is_common_segment(it, personal_words, draft));
             unknown_siblings.entry(prefix.clone()).or_default().extend(segment);
+            let siblings = siblings_by_shape.entry(prefix.clone()).or_default();
+            siblings.entry(shape).or_default().extend(segment.filter(|_| index <= 1));
         }
+        let leading_values = BTreeMap::from_iter(
+            siblings_by_shape.into_iter().map(|(prefix, it)| (prefix, list_leading_values(&it))),
+        );
         for (path, prefix) in paths.iter().zip(&mut templates) {
             let Some(segment) = path.get(index) else { continue };
             let (segment, session_parameter) = split_session_parameter(segment);
@@ -129,6 +165,7 @@ pub fn infer_templates(
                     !(is_word || is_version)
                         || is_collection
                         || has_many_siblings
+                        || leading_values[prefix.as_str()].contains(segment)
                         || personal_words.occur_in(segment)
                         || is_row_key(segment, draft)
                 }

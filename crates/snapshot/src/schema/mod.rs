@@ -159,6 +159,8 @@ pub struct Constraint {
     pub columns: Vec<String>,
     /// What it requires.
     pub kind: ConstraintKind,
+    /// Whether it also holds for the rows that precede it.
+    pub is_validated: bool,
 }
 
 /// What a constraint requires.
@@ -284,5 +286,11 @@ fn convert_constraint(row: &Row) -> Constraint {
         ("p", _) => ConstraintKind::PrimaryKey,
         _ => ConstraintKind::Unique,
     };
-    Constraint { oid: row.get("oid"), name: row.get("name"), columns: row.get("columns"), kind }
+    Constraint {
+        oid: row.get("oid"),
+        name: row.get("name"),
+        columns: row.get("columns"),
+        kind,
+        is_validated: row.get("is_validated"),
+    }
 }
