@@ -78,7 +78,8 @@ pub struct ReportLedger {
     /// term has those requests.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub purged_through: Option<Timestamp>,
-    /// The part of `log_lost` that is saved, and whose verdicts a restore of the log has removed.
+    /// The part of `log_lost` that is saved, and whose verdicts a restore of the log has removed. It is zero
+    /// if the restore has removed the end of a finished run with its captures.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost_verdict_count: Option<u64>,
 }

@@ -1,9 +1,10 @@
 //! Keeps the kill switch on when the controllers are restored or recreated. Shard 0 and the agents
-//! each remember the version of the settings that disabled copying.
+//! each remember the version of the settings that disabled copying. Lost settings may have restricted it
+//! in another way, so they turn the switch on too.
 
 use shadowtee_capture::{ShardId, Timestamp};
 use shadowtee_cluster::SettingsChange;
-use shadowtee_log::ShardStatus;
+use shadowtee_log::{ActiveFingerprint, ShardStatus};
 use shadowtee_rpc::Status;
 
 use crate::state::{Command, State};
@@ -24,6 +25,34 @@ impl Controller {
         let action = format!(
             "applied enabled = false, which {source} has from the lost settings version {version}"
         );
+        self.disable_capture(version, action).await
+    }
+
+    /// Turns the kill switch on if `shard` knows of later settings with the same fingerprint, which may have
+    /// excluded a route. The log refuses the captures of another fingerprint anyway.
+    async fn handle_lost_settings(&self, shard: &ShardStatus) -> Result<(), Status> {
+        let Some(ActiveFingerprint { fingerprint, version }) = shard.active_fingerprint else {
+            return Ok(());
+        };
+        let is_lost = |state: &State| {
+            state.settings.as_ref().is_some_and(|active| {
+                active.version < version
+                    && active.settings.capture.enabled
+                    && active.settings.policy.fingerprint == fingerprint
+            })
+        };
+        if !self.group.read_state(is_lost) || !self.read_state(is_lost).await? {
+            return Ok(());
+        }
+        let action = format!(
+            "applied enabled = false, because the controllers have lost the settings version {version}"
+        );
+        tracing::warn!("{action}; use `shadowtee apply --enable`");
+        self.disable_capture(version, action).await
+    }
+
+    /// `version` is that of the lost settings, and `action` is for the audit log.
+    async fn disable_capture(&self, version: u64, action: String) -> Result<(), Status> {
         let command = Command::ChangeSettings {
             change: SettingsChange::Adjust { enabled: Some(false), sample_ratio: None },
             closed_timestamp: Timestamp::default(),
@@ -44,6 +73,7 @@ impl Controller {
             |it: &&ShardStatus| it.shard == ShardId(0) && it.active_fingerprint.is_some();
         let Some(shard) = shards.iter().find(is_first) else { return Ok(()) };
         self.restore_kill_switch(shard.disabled_version, "the log").await?;
+        self.handle_lost_settings(shard).await?;
         let get_update = |state: &State| {
             let active = state.settings.as_ref()?;
             let disabled_version = (!active.settings.capture.enabled).then_some(active.version);

@@ -1,14 +1,30 @@
 //! Settles the requests of a finished run whose verdicts a restore of the log has removed.
 //!
 //! The run is not reopened: its paths may hold a later build by now, whose matches would replace the
-//! lost mismatches. The requests count as `log_lost`, which fails the run's gate.
+//! lost mismatches. The requests count as `log_lost`, which fails the run's gate. The restore may have removed
+//! their captures too, so the run's summary also gets a marker.
 
 use shadowtee_capture::{DropCounts, DropReason, RunId};
-use shadowtee_cluster::RunState;
+use shadowtee_cluster::{RunReport, RunState};
 use shadowtee_log::{Commit, PartitionId, PartitionStatus, ShardStatus};
 use shadowtee_rpc::Status;
+use shadowtee_verdict::RunSummary;
 
 use crate::{Controller, convert_log_error};
+
+/// The marker, as a key of `rule_usage` that is no rule's name.
+const RESTORE_KEY: &str = "\0restored log";
+
+/// Replaces the marker in the summary of `report` by a `lost_verdict_count`, which is also set before the marker
+/// is committed.
+pub(crate) fn report_lost_verdicts(mut report: RunReport) -> RunReport {
+    let is_unsettled = report.run.state == RunState::Finished
+        && report.run.end.is_some_and(|end| report.replayed_until < end);
+    if report.summary.rule_usage.remove(RESTORE_KEY).is_some() || is_unsettled {
+        report.ledger.lost_verdict_count.get_or_insert(0);
+    }
+    report
+}
 
 /// Returns the commit that finishes `partition`, once its pending requests can no longer change.
 fn build_commit(shard: &ShardStatus, run: RunId, partition: &PartitionStatus) -> Option<Commit> {
@@ -27,7 +43,7 @@ fn build_commit(shard: &ShardStatus, run: RunId, partition: &PartitionStatus) ->
         previous_cursor: state.cursor,
         cursor: end,
         verdicts: Vec::new(),
-        summary: Default::default(),
+        summary: RunSummary { rule_usage: [(RESTORE_KEY.into(), 1)].into(), ..Default::default() },
         drops,
     })
 }

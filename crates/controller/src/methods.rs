@@ -133,6 +133,17 @@ impl Call {
             // Only the leader may answer, since the agent would otherwise stay with this node.
             return controller.read_state(|_| None).await;
         }
+        // An agent that has lost contact, or is ahead, keeps its settings until the log has shown whether they are lost.
+        let is_awaiting = controller.is_awaiting_agents();
+        let may_be_outdated = |active: &VersionedSettings| {
+            is_awaiting
+                && active.settings.capture.enabled
+                && !(1..=active.version).contains(&agent_version)
+        };
+        if controller.group.read_state(|state| state.settings.as_ref().is_some_and(may_be_outdated))
+        {
+            return controller.read_state(|_| None).await;
+        }
         let get_other_settings = |state: &State| {
             state.settings.as_ref().filter(|active| active.version != agent_version).cloned()
         };

@@ -10,6 +10,7 @@ use shadowtee_log::{
 };
 use shadowtee_rpc::Status;
 
+use crate::lost_verdicts::report_lost_verdicts;
 use crate::reconcile::find_partition;
 use crate::state::Omissions;
 use crate::{Controller, convert_log_error};
@@ -47,7 +48,7 @@ impl Controller {
             self.group.read_state(|state| state.omission_history.ended_runs.get(&run.id).cloned());
         let omissions = omissions.unwrap_or_else(|| self.build_omissions(&run));
         problems.extend(omissions.failure.map(|reason| format!("run {}: {reason}", run.id)));
-        Ok(RunReport {
+        Ok(report_lost_verdicts(RunReport {
             created_at,
             replayed_until: find_earliest_cursor(&run, &shards),
             ledger: ReportLedger {
@@ -61,7 +62,7 @@ impl Controller {
             unclassified_fields: omissions.unclassified_fields,
             run,
             summary,
-        })
+        }))
     }
 
     pub(crate) fn build_omissions(&self, run: &Run) -> Omissions {

@@ -207,6 +207,9 @@ fn check_comparisons(report: &Report, input: ReportInput) -> Option<String> {
              them; replay a later range"
         ));
     }
+    if ledger.lost_verdict_count == Some(0) {
+        return Some("a restore of the log has removed the end of the run; start another".into());
+    }
     if let Some(count) = ledger.lost_verdict_count {
         return Some(format!(
             "a restore of the log has removed the verdicts of {} requests; replay the range again",
