@@ -9,4 +9,6 @@
 - **Test:** `tests/cases/runbook/cancelled_cut_keeps_change_log.py`
 - **Later fix:** Nothing is remembered. At its start and at each new fingerprint, the active node reads the first checkpoint of each segment without a generation, and deletes the segments of a fingerprint that is
   not active and has no snapshot in the log (`runbook/restarted_node_keeps_withdrawn_change_log.py`). That also covers another host's cut.
-- **Still true:** A node that is killed between a snapshot's upload and its registration leaves both. That looks like a generation which restored controllers have lost, and which must not be deleted.
+- **Last fix:** A snapshot that was uploaded and not registered looked like a generation which restored controllers have lost. The node now marks it as `pending` before the upload, and the same sweep deletes
+  a pending snapshot of a withdrawn fingerprint (`runbook/interrupted_registration_keeps_withdrawn_snapshot.py`). The absence of `registered` was rejected as evidence, since fetched snapshots lack it too.
+- **Still true:** Only that host has the marker. If it never becomes active again, the snapshot stays until the preceding generation expires.

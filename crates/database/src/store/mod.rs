@@ -45,6 +45,7 @@ const FETCH_PREFIX: &str = ".fetch-";
 const FOLLOWER_DIRECTORY: &str = ".follower";
 const SLOT_MARKER_FILE: &str = ".slot";
 const SLOT_POSITION_FILE: &str = ".slot.position";
+const FOREIGN_SLOT_FILE: &str = ".slot.foreign";
 const EMPTY_TABLES_FILE: &str = ".empty_tables";
 const VIOLATIONS_FILE: &str = ".violations";
 const SERVER_LOCK_FILE: &str = ".server.lock";
@@ -435,6 +436,11 @@ impl SnapshotStore {
     /// Returns the file that says how far this host has moved the follower's replication slot.
     pub fn get_slot_position_path(&self) -> PathBuf {
         self.get_database_entry(SLOT_POSITION_FILE)
+    }
+
+    /// Returns the file that exists while production's slot with the configured name is another cluster's.
+    pub fn get_foreign_slot_path(&self) -> PathBuf {
+        self.get_database_entry(FOREIGN_SLOT_FILE)
     }
 
     /// Returns the file that says which tables `empty_tables` has matched.

@@ -10,10 +10,10 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use shadowtee_capture::Timestamp;
 use shadowtee_cluster::Generation;
-use shadowtee_log::{FILE_BLOCK_BYTES, FileClient, FileError, LogClient};
+use shadowtee_log::{FILE_BLOCK_BYTES, FileClient, FileError, FileInfo, LogClient};
 use shadowtee_overlay::PathContext;
 
-use super::change_log::{Segment, list_replicated_segments};
+use super::change_log::Segment;
 use super::removal::RemovalPlan;
 use super::replicas::ReplicaName;
 use super::{MANIFEST_FILE, Snapshot, SnapshotStore};
@@ -93,6 +93,13 @@ where
         has_failed = true;
         tokio::time::sleep(RETRY_INTERVAL).await;
     }
+}
+
+fn select_live_segments(files: BTreeMap<String, FileInfo>) -> impl Iterator<Item = Segment> {
+    files.into_iter().filter_map(|(name, info)| match ReplicaName::parse(&name)? {
+        ReplicaName::Segment(segment) if !info.state.is_deleted() => Some(segment),
+        _ => None,
+    })
 }
 
 impl SnapshotUploader {
@@ -178,9 +185,14 @@ impl SnapshotUploader {
 
     /// Returns the segments that the log or `store` has.
     pub async fn list_all_segments(&self, store: &SnapshotStore) -> Result<BTreeSet<Segment>> {
-        let segments = list_replicated_segments(self.client.clone()).await?.into_iter();
-        let segments = segments.filter(|(_, info)| !info.state.is_deleted()).map(|it| it.0);
+        let segments = select_live_segments(self.client.list_files().await?);
         Ok(segments.chain(store.list_segments()?).collect())
+    }
+
+    /// Returns the segments that the log has, as soon as it is available.
+    pub async fn wait_for_segments(&self) -> Result<Vec<Segment>> {
+        let files = retry_while_unavailable(|| self.client.list_files()).await?;
+        Ok(select_live_segments(files).collect())
     }
 
     /// Like [`SnapshotStore::remove_segments_at`], for the log's copies.

@@ -5,11 +5,13 @@ use std::time::{Duration, Instant};
 use shadowtee_config::DatabaseConfig;
 use shadowtee_database::replication::Lsn;
 use shadowtee_database::{SnapshotStore, SqlContext};
+use shadowtee_overlay::PathContext;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
 use super::confirmation::read_position;
-use super::slot_records::forget_slot;
+use super::flush_path;
+use super::slot_records::{forget_slot, remove_record};
 use super::state::State;
 use crate::error::{Result, SnapshotError};
 use crate::source::SourceLocation;
@@ -21,6 +23,8 @@ const OWN_SLOT: &str = "FROM pg_replication_slots \
 /// How long the server may take to notice that the follower has disconnected.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The fencing epoch of a cluster's first snapshot node.
+const FIRST_EPOCH: u64 = 1;
 
 /// Returns the position through which the slot `name` has been consumed, or `None` if it does not
 /// exist or the server has invalidated it.
@@ -72,6 +76,27 @@ pub(crate) async fn drop_recorded_slot(builder: &SnapshotBuilder) -> Result<()> 
         forget_slot(store, config)?;
     }
     Ok(())
+}
+
+/// Drops the slot with the configured name that an earlier snapshot node of this cluster may have left. It refuses
+/// a valid slot that existed before the cluster's first snapshot node, since another cluster's change log needs it.
+pub(super) async fn drop_unrecorded_slot(builder: &SnapshotBuilder) -> Result<()> {
+    let SnapshotBuilder { config, store, .. } = builder;
+    let (client, name) = (Source::new(config)?.connect().await?, &config.snapshot.slot_name);
+    let marker_path = store.get_foreign_slot_path();
+    if (store.epoch() == FIRST_EPOCH || marker_path.exists())
+        && read_confirmed_position(&client, name).await?.is_some()
+    {
+        let write =
+            || std::fs::write(&marker_path, "").and_then(|()| flush_path(store.directory()));
+        write().describe_path("write", &marker_path)?;
+        return Err(SnapshotError::Refused(format!(
+            "production already has the replication slot {name}, which this cluster did not create. Set \
+             another database.snapshot.slot_name, or use pg_drop_replication_slot if no cluster needs it"
+        )));
+    }
+    drop_slot_on(&client, name).await?;
+    remove_record(&marker_path)
 }
 
 /// Drops the follower's replication slot `name`, if production has it. It fails while a follower uses it.

@@ -90,7 +90,7 @@ pub(crate) fn forget_slot(store: &SnapshotStore, config: &DatabaseConfig) -> Res
     Ok(store.remove_slot_marker()?)
 }
 
-fn remove_record(path: &Path) -> Result<()> {
+pub(super) fn remove_record(path: &Path) -> Result<()> {
     match fs::remove_file(path) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
         result => Ok(result.describe_path("remove", path)?),

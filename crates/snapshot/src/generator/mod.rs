@@ -91,6 +91,11 @@ impl Generator {
         self.servers.iter().find_map(FollowedServer::describe_divergence)
     }
 
+    /// Returns why a server has no follower, although it should have one and no generation is due for that.
+    pub fn describe_missing_follower(&self) -> Option<&str> {
+        self.servers.iter().find_map(FollowedServer::describe_missing_follower)
+    }
+
     /// Whether a change log has ended because this process could not continue the follower of an earlier one.
     pub fn has_diverged_at_start(&self) -> bool {
         self.servers.iter().any(FollowedServer::has_diverged_at_start)

@@ -204,6 +204,23 @@ impl FollowedServer {
         self.divergence_cause.as_deref().filter(|_| self.has_diverged)
     }
 
+    /// Returns why a server that was followed, or that meets the preconditions, is copied until further notice.
+    pub(super) fn describe_missing_follower(&self) -> Option<&str> {
+        let SnapshotBuilder { config, store, .. } = &self.databases[0];
+        let was_followed =
+            || store.list_segments().is_ok_and(|it| it.iter().any(|it| it.database == config.name));
+        if self.follower.is_some() {
+            None
+        } else if self.failed_load_count >= MAX_FAILED_LOAD_COUNT {
+            self.divergence_cause.as_deref()
+        } else {
+            (self.refused_at.is_some() && was_followed()).then_some(
+                "production no longer meets the follower's preconditions. `doctor` lists them. To do \
+                 without a change log, set database.snapshot.method = \"copy\"",
+            )
+        }
+    }
+
     pub(super) fn has_diverged_at_start(&self) -> bool {
         !self.is_verified && self.describe_divergence().is_some()
     }

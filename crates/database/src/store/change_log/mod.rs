@@ -37,7 +37,7 @@ pub(super) use self::reader::add_read_method;
 pub use self::segment::Segment;
 pub use self::tail::{ChangeLogTail, Checkpoint};
 pub use self::upload::ChangeLogUploader;
-pub(super) use self::upload::{UploadProgress, list_replicated_segments};
+pub(super) use self::upload::UploadProgress;
 pub use self::writer::ChangeLogWriter;
 use super::{SnapshotStore, get_name, list_directory};
 use crate::TriggerName;

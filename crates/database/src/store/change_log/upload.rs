@@ -118,7 +118,8 @@ impl SnapshotStore {
         Ok(segments.into_keys().map(get_position).max() > own_position)
     }
 
-    pub(in crate::store) fn list_segments(&self) -> Result<Vec<Segment>> {
+    /// Returns the segments that this machine has, of every database.
+    pub fn list_segments(&self) -> Result<Vec<Segment>> {
         let paths = list_directory(&self.directory.join(CHANGES_DIRECTORY))?;
         Ok(paths.iter().filter_map(|path| Segment::parse(get_name(path))).collect())
     }
@@ -168,9 +169,7 @@ fn measure_intact_records(path: &Path) -> io::Result<u64> {
     }
 }
 
-pub(in crate::store) async fn list_replicated_segments(
-    client: FileClient,
-) -> Result<BTreeMap<Segment, FileInfo>> {
+async fn list_replicated_segments(client: FileClient) -> Result<BTreeMap<Segment, FileInfo>> {
     let files = client.list_files().await?.into_iter();
     let segments = files.filter_map(|(name, info)| match ReplicaName::parse(&name)? {
         ReplicaName::Segment(segment) => Some((segment, info)),

@@ -200,6 +200,7 @@ pub async fn register_snapshot(
 ) -> anyhow::Result<Generation> {
     let generation = snapshot.to_generation(get_database_config(admin)?.snapshot.address.clone());
     let uploader = SnapshotUploader::new(&admin.log);
+    super::unlisted::mark_pending(&generation);
     let upload = async {
         // A reader that finds the snapshot in the log stops waiting for earlier segments.
         while let Err(error) = store.flush_change_log().await {

@@ -18,6 +18,7 @@ use super::create::{
 use super::heartbeat::ProblemKind;
 use super::retention::remove_expired_generations;
 use super::serve::{MAX_RETRY_INTERVAL, POLL_INTERVAL, Term};
+use super::unlisted::remove_withdrawn_snapshots;
 
 /// Keeps the followers of `generator` current meanwhile.
 pub(super) async fn run_scheduler(
@@ -171,6 +172,12 @@ impl Scheduler<'_> {
                  generation: {cause}{remedy}"
             )
         });
+        let problem = problem.or_else(|| {
+            let cause = self.generator.describe_missing_follower()?;
+            Some(format!(
+                "generations have no change log, so requests lack production's state: {cause}"
+            ))
+        });
         problems.set_problem(ProblemKind::Divergence, problem);
         let problem = self.generator.describe_stall().map(|cause| {
             format!("the change log waits for production's changes, and production retains its WAL: {cause}")
@@ -206,8 +213,8 @@ impl Scheduler<'_> {
         Ok(())
     }
 
-    /// Deletes the change log that cuts of any node have started under a fingerprint that is withdrawn. The next
-    /// step repeats a failed attempt.
+    /// Deletes what cuts have left under a fingerprint that is withdrawn: the change log of any node, and the
+    /// snapshots of this one. The next step repeats a failed attempt.
     async fn remove_withdrawn_segments(&mut self, active: Fingerprint) {
         if self.swept_fingerprint == Some(active) {
             return;
@@ -216,6 +223,7 @@ impl Scheduler<'_> {
         let remove = Box::pin(async {
             let generations = admin.controller.list_generations().await?;
             let uploader = SnapshotUploader::new(&admin.log);
+            remove_withdrawn_snapshots(store, &uploader, &generations, active).await?;
             anyhow::Ok(remove_withdrawn_segments(store, &uploader, &generations, active).await?)
         });
         let result = self.generator.follow_during(remove).await;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use shadowtee_capture::{GenerationId, Timestamp};
+use shadowtee_capture::{Fingerprint, GenerationId, Timestamp};
 use shadowtee_cluster::{ControllerError, Generation};
 use shadowtee_database::{Snapshot, SnapshotStore, SnapshotUploader, run_blocking};
 
@@ -11,6 +11,40 @@ use crate::commands::options::Admin;
 
 /// Tells a generation that the catalog has lost from a snapshot that is about to be registered.
 const MARKER_FILE_NAME: &str = "registered";
+/// Marks a snapshot that this machine has cut, before its upload. The marker above overrides it.
+const PENDING_FILE_NAME: &str = "pending";
+
+/// Records that the snapshot of `generation` is about to be uploaded and registered.
+pub fn mark_pending(generation: &Generation) {
+    if let Err(error) = fs::write(generation.directory.join(PENDING_FILE_NAME), "") {
+        tracing::warn!(%error, "cannot mark {} as pending", generation.directory.display());
+    }
+}
+
+/// Deletes, from the log and then from `store`, the snapshots whose registration was interrupted and whose
+/// fingerprint is not `active`. It completes the marker of each one that is among `generations`.
+pub async fn remove_withdrawn_snapshots(
+    store: &SnapshotStore,
+    uploader: &SnapshotUploader,
+    generations: &[Generation],
+    active: Fingerprint,
+) -> anyhow::Result<()> {
+    let entries = fs::read_dir(store.directory()).into_iter().flatten().flatten();
+    let paths = entries.map(|entry| entry.path()).filter(|path| {
+        path.join(PENDING_FILE_NAME).exists() && !path.join(MARKER_FILE_NAME).exists()
+    });
+    for snapshot in Vec::from_iter(paths.flat_map(|path| Snapshot::open(&path))) {
+        let own = snapshot.to_generation(None);
+        if let Some(listed) = generations.iter().find(|it| it.timestamp == own.timestamp) {
+            mark_registered(&Generation { id: listed.id, ..own });
+        } else if own.fingerprint != active {
+            uploader.remove_snapshot(&own).await?;
+            let store = store.clone();
+            run_blocking(move || store.remove_snapshot(&own)).await?;
+        }
+    }
+    Ok(())
+}
 
 /// Records that the controllers have registered `generation`, and under which ID.
 pub fn mark_registered(generation: &Generation) {

@@ -112,3 +112,19 @@ async fn a_change_that_would_lose_rows_or_values_ends_the_log() {
     let shadow = followed.fixture.start_shadow_on(&followed.snapshot).await;
     assert_eq!(shadow.query("TABLE final").await, "1");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_that_is_filled_under_a_dropped_name_and_renamed_keeps_its_rows() {
+    let mut followed = Followed::start(&find_system_programs(), SCHEMA, POLICY).await;
+    for (index, separator) in ["", "COMMIT; BEGIN;"].into_iter().enumerate() {
+        let staging = "SET ROLE app; CREATE TABLE staged (id int PRIMARY KEY); INSERT INTO staged VALUES (1);";
+        assert_eq!(followed.commit(&format!("{staging} DROP TABLE staged")).await, []);
+        let change = format!(
+            "BEGIN; {staging} {separator} ALTER TABLE staged RENAME TO final_{index}; COMMIT"
+        );
+        assert_eq!(followed.commit(&change).await, []);
+        crate::divergence::reload_follower(&mut followed).await;
+        let shadow = followed.fixture.start_shadow_on(&followed.snapshot).await;
+        assert_eq!(shadow.query(&format!("TABLE final_{index}")).await, "1", "{change}");
+    }
+}

@@ -20,6 +20,13 @@ const RELATION_QUERY: &str = "SELECT FROM pg_class JOIN pg_namespace ON pg_names
 const POSITION_QUERY: &str = "SELECT (CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() \
     ELSE pg_current_wal_insert_lsn() END)::text";
 
+/// Finds the table `$1` if a command has written its row type since its creation, as a rename does. A standby does
+/// not keep command IDs.
+const RENAME_QUERY: &str = "SELECT FROM pg_class JOIN pg_type ON pg_type.oid = reltype \
+    JOIN pg_depend ON classid = 'pg_type'::regclass AND objid = reltype AND deptype = 'i' \
+    WHERE pg_class.oid = $1 AND NOT relispartition AND (pg_type.xmin::text <> pg_depend.xmin::text \
+        OR pg_type.cmin::text <> pg_depend.cmin::text AND NOT pg_is_in_recovery())";
+
 pub(super) fn to_divergence(reason: impl std::fmt::Display) -> SnapshotError {
     SnapshotError::Diverged(format!("production's schema has changed: {reason}"))
 }
@@ -45,6 +52,21 @@ fn find_own_table<'a>(schema: &'a DatabaseSchema, digest: &TableDigest) -> Optio
         .tables
         .iter()
         .find(|it| (&it.name.schema, &it.name.name) == (&digest.name.0, &digest.name.1))
+}
+
+/// Requires a reload if the new `table` can have been filled under a name whose changes are skipped.
+async fn check_former_names(
+    view: &SourceView,
+    table: &Table,
+    history: &mut SchemaHistory,
+) -> Result<()> {
+    if !history.ignored_names.is_empty() {
+        let rows = view.client.query(RENAME_QUERY, &[&table.oid]).await;
+        if !rows.describe_sql("read the row type of a new table")?.is_empty() {
+            history.require_reload(format!("{} may have had a dropped table's name", table.name));
+        }
+    }
+    Ok(())
 }
 
 impl DatabaseStream {
@@ -310,6 +332,9 @@ impl DatabaseStream {
             {
                 history.transition.creator_ids.insert(table.oid, table.name_writer_id);
                 self.record_first_rows(new, table, history).await?;
+                if file_nodes.contains_key(&table.oid) {
+                    check_former_names(view, table, history).await?;
+                }
             }
             // An index can take hours to build, and an open snapshot holds back production's vacuum.
             view.client.batch_execute("COMMIT").await.describe_sql("end a transaction")?;
