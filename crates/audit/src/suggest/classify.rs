@@ -210,6 +210,7 @@ pub fn classify_field(
             }
         }
         Some(_) if values.misfit_count > 0 && values.has_precise_number => MISFIT,
+        Some(SafeKind::Enum | SafeKind::EnumOrText) if values.has_precise_number => MISFIT,
         Some(SafeKind::Identifier) if values.has_user_names(keys) => USER_NAME,
         Some(SafeKind::Identifier) if !values.has_free_text => IDENTIFIER,
         Some(SafeKind::Amount | SafeKind::AmountOrEnum) if is_number => AMOUNT,
@@ -265,7 +266,10 @@ mod tests {
             ("gift_from ordered_for name.first start", &["Jowan", "Elowen"][..]),
             ("pickup_at route.start shipped_from", &["14 Harbour Road, Gullane"]),
             ("route.end view place_id size", &["56.031217,-2.821243"]),
-            ("route.end courier.position points bounds.max", &["55.971229", "-2.811257"]),
+            (
+                "route.end courier.position points bounds.max pickup_zone",
+                &["55.971229", "-2.811257"],
+            ),
             ("position lat end", &["55971234"]),
             ("created_at", &["2026-01-31", "Jowan"]),
             ("created_at", &[TEXT_PLACEHOLDER]),
