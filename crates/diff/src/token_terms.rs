@@ -6,31 +6,27 @@
 use crate::input::TextMasker;
 use crate::text::Term;
 
-/// A wrong value equals the token by chance at most once in this many values.
-const MIN_TOKEN_COUNT: u64 = 10_000;
+/// A wrong word of this many letters equals the token once in 17,576 times. Digits do not count, since a wrong
+/// amount must never match.
+const MIN_LETTER_COUNT: usize = 3;
 
-/// Returns how many tokens have the shape of `text`, at least.
-fn count_tokens(text: &str) -> u64 {
-    let alphabet_sizes = text.chars().map(|character| match character {
-        _ if character.is_ascii_digit() => 10,
-        _ if character.is_alphabetic() => 26,
-        _ => 1,
-    });
-    alphabet_sizes.fold(1, u64::saturating_mul)
+fn count_letters(text: &str) -> usize {
+    text.chars().filter(|character| character.is_alphabetic()).count()
 }
 
 /// Removes the `terms` whose actual text is the token of their reference, unless together they can be so by chance.
 pub(crate) fn remove_token_terms(masker: &dyn TextMasker, terms: &mut Vec<Term>) {
     let is_token = |term: &Term| {
-        term.reference.chars().count() == term.actual.chars().count()
+        count_letters(term.reference) > 0
+            && term.reference.chars().count() == term.actual.chars().count()
             && masker.mask_text(term.reference) == term.actual
     };
     // Repetitions of a term add no evidence.
     let tokens = foldhash::HashSet::from_iter(
         terms.iter().filter(|term| is_token(term)).map(|term| (term.reference, term.actual)),
     );
-    let counts = tokens.iter().map(|(reference, _)| count_tokens(reference));
-    if counts.fold(1, u64::saturating_mul) >= MIN_TOKEN_COUNT {
+    let counts = tokens.iter().map(|(reference, _)| count_letters(reference));
+    if counts.sum::<usize>() >= MIN_LETTER_COUNT {
         terms.retain(|term| !tokens.contains(&(term.reference, term.actual)));
     }
 }
