@@ -31,8 +31,38 @@ VALUES = {
     ],
 }
 # An API in another language keeps its routes.
-RESOURCES = "bestellung rechnung lieferung zahlung gutschein warenkorb filiale kategorie hersteller bewertung versand rabatt steuer lager".split()
-FIELD_NAMES = "total count amount price quantity page size limit offset weight width height rank level".split()
+RESOURCES = [
+    "bestellung",
+    "rechnung",
+    "lieferung",
+    "zahlung",
+    "gutschein",
+    "warenkorb",
+    "filiale",
+    "kategorie",
+    "hersteller",
+    "bewertung",
+    "versand",
+    "rabatt",
+    "steuer",
+    "lager",
+]
+FIELD_NAMES = [
+    "total",
+    "count",
+    "amount",
+    "price",
+    "quantity",
+    "page",
+    "size",
+    "limit",
+    "offset",
+    "weight",
+    "width",
+    "height",
+    "rank",
+    "level",
+]
 case = Case(policy="")
 
 
