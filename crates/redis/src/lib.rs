@@ -6,6 +6,7 @@
 //! This crate never opens a connection to production.
 
 mod blocked_clients;
+mod command_sequence;
 mod command_table;
 mod conditional_writes;
 mod details;
@@ -21,6 +22,7 @@ use shadowtee_overlay::OverlayError;
 use shadowtee_sandbox::SandboxError;
 
 pub use crate::blocked_clients::{BlockedClients, ClockTimes};
+pub use crate::command_sequence::CommandSequence;
 pub use crate::conditional_writes::is_poll_command;
 pub use crate::entry::{Entry, Key, PendingEntry, Stream, Value};
 pub use crate::file::{SnapshotFile, SnapshotWriter};

@@ -16,7 +16,7 @@ use tokio::net::UnixStream;
 use crate::command_table::CommandTable;
 use crate::conditional_writes::{parse_conditional_write, parse_trim};
 use crate::stream::{BARRIER_MARKER, send_command, to_stream_error};
-use crate::{BlockedClients, Command, Key, Result};
+use crate::{BlockedClients, Command, CommandSequence, Key, Result};
 
 /// A longer quoted argument is not taken for the name of a key that was read.
 const MAX_KEY_LENGTH: usize = 1024;
@@ -34,6 +34,7 @@ pub(crate) struct Activity {
     /// By database and key. The server ignored some of them, such as a `SET` with `NX`.
     expiries: HashMap<(u8, Bytes), Vec<Expiry>>,
     pub conditional_writes: Vec<Command>,
+    pub sequence: CommandSequence,
     /// It continues after a barrier.
     blocked_clients: BlockedClients,
 }
@@ -105,6 +106,7 @@ impl Activity {
             let names = arguments.iter().filter(|argument| argument.len() <= MAX_KEY_LENGTH);
             let build_key = |name: &&str| Key { database_index, name: unquote_argument(name) };
             self.accessed_keys.extend(names.map(build_key));
+            self.sequence.add_command(&name, &arguments);
         }
         let now_ms = (seconds.parse::<f64>().ok()? * 1000.0) as u64;
         self.blocked_clients.add_command(

@@ -379,6 +379,12 @@ impl ShadowRedis {
         self.run_pipeline(redis::pipe().cmd("CLIENT").arg(arguments)).await
     }
 
+    /// Makes the server accept new connections on `port` instead of its former one. `config` is the one of its start.
+    pub async fn set_port(&self, config: &RedisConfig, port: u16) -> Result<()> {
+        let setting = if config.tls { "tls-port" } else { "port" };
+        self.run_pipeline(redis::pipe().cmd("CONFIG").arg(("SET", setting, port))).await
+    }
+
     /// Returns the bytes that count toward `max_memory`.
     pub async fn get_used_memory(&self) -> Result<u64> {
         let (info,): (String,) = self.run_pipeline(redis::pipe().cmd("INFO").arg("memory")).await?;

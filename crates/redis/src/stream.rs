@@ -16,7 +16,7 @@ use tokio::net::UnixStream;
 use crate::command_table::CommandTable;
 use crate::conditional_writes::add_conditional_writes;
 use crate::monitor::Monitor;
-use crate::{BlockedClients, Key, RedisError, Result, read_info_field};
+use crate::{BlockedClients, CommandSequence, Key, RedisError, Result, read_info_field};
 
 pub(crate) const ADMIN_USER: &str = "shadowtee_admin";
 /// The database of the markers, above any that a store can have.
@@ -118,6 +118,8 @@ pub struct CommandBatch {
     pub commands: Vec<Command>,
     /// Each argument of the clients' commands that can be a key, those of reads included.
     pub accessed_keys: HashSet<Key>,
+    /// The clients' commands, reads included.
+    pub sequence: CommandSequence,
 }
 
 /// Follows one server. The server buffers what has not been read, so read regularly.
@@ -211,7 +213,11 @@ impl CommandStream {
         commands.iter_mut().for_each(|command| command.ttl_ms = activity.take_ttl(command));
         add_conditional_writes(activity.conditional_writes, &mut commands);
         commands.splice(..0, self.retained_commands.drain(..));
-        Ok(CommandBatch { commands, accessed_keys: activity.accessed_keys })
+        Ok(CommandBatch {
+            commands,
+            accessed_keys: activity.accessed_keys,
+            sequence: activity.sequence,
+        })
     }
 
     /// Returns the clients that were in a blocking command at the last `read_commands`.

@@ -58,6 +58,14 @@ fn group_by_side(orders: [[TrialResult; 2]; 2]) -> [[Trial; 2]; 2] {
     [[candidate, other_candidate], [control, other_control]].map(|side| side.map(|it| it.trial))
 }
 
+/// Whether both requests take one lock in Redis on the control, and the candidate's commands there differ.
+fn has_changed_locking([candidate, control]: &[TrialResult; 2]) -> bool {
+    let mut stores = candidate.redis_sequences.iter().zip(&control.redis_sequences);
+    stores.any(|(candidate, control)| {
+        control.has_repeated_lock && candidate.name_hash != control.name_hash
+    })
+}
+
 impl<'a> RaceCheck<'a> {
     /// Each of its trials increments `trial_count`.
     pub fn new(
@@ -103,9 +111,21 @@ impl<'a> RaceCheck<'a> {
         }
         let [offsets, control_offsets] =
             first_order.each_ref().map(|it| list_offsets(&it.step_times));
-        let first_order = &first_order[Side::Candidate as usize].trial;
-        for schedule in self.list_schedules(&offsets) {
+        let mut schedules = self.list_schedules(&offsets);
+        if has_changed_locking(&first_order) {
+            schedules.extend(Schedule::list_preemptions());
+        }
+        let (first_order, mut skipped_schedule) =
+            (&first_order[Side::Candidate as usize].trial, None);
+        for schedule in schedules {
+            if skipped_schedule == Some(schedule) {
+                continue;
+            }
+            self.start_proxies(&lease.pair, schedule).await?;
             let [overlapped, _] = self.run_trial(&lease.pair, schedule).await?;
+            if matches!(schedule, Schedule::Preempted(_)) && !overlapped.was_preempted {
+                break;
+            }
             if analysis.are_equal(first_order, &overlapped.trial) {
                 continue;
             }
@@ -118,10 +138,8 @@ impl<'a> RaceCheck<'a> {
                 .await?
                 .is_empty()
             {
-                // Only simultaneous overlaps follow, and each could cost another confirmation.
-                if schedule == Schedule::Simultaneous {
-                    break;
-                }
+                // Each further simultaneous overlap could cost another confirmation.
+                skipped_schedule = Some(schedule).filter(|&it| it == Schedule::Simultaneous);
                 continue;
             }
             // A race may have corrupted what the candidate remembers.
@@ -157,6 +175,27 @@ impl<'a> RaceCheck<'a> {
     async fn lease_pair(&self, allowed: AllowedHistory) -> Result<SpareLease<'a>, ReplayError> {
         let Engine { pool, production, .. } = self.engine;
         Box::pin(pool.lease_spare_pair(production, allowed, self.subject)).await
+    }
+
+    /// Restarts the services of `pair` behind their proxies, if `schedule` needs those and they are not yet.
+    async fn start_proxies(
+        &self,
+        pair: &ExecutorPair,
+        schedule: Schedule,
+    ) -> Result<(), ReplayError> {
+        let Schedule::Preempted(_) = schedule else { return Ok(()) };
+        let mut is_new = false;
+        for instance in pair.executors.iter().map(|executor| &executor.instance) {
+            for store in instance.stores.list_redis_stores() {
+                is_new |= store.start_proxy().await.map_err(|it| instance.to_store_error(it))?;
+            }
+        }
+        if is_new {
+            pair.restart_services();
+            // A new connection's first messages are no commands of the request.
+            self.run_trial(pair, Schedule::Serial(1)).await?;
+        }
+        Ok(())
     }
 
     /// Returns the result of each side.
@@ -205,6 +244,7 @@ impl<'a> RaceCheck<'a> {
         analysis: &mut RaceAnalysis<'_>,
     ) -> Result<Races, ReplayError> {
         use Schedule::Serial;
+        self.start_proxies(pair, schedule).await?;
         // A process's first requests fill its caches.
         self.run_trial(pair, Serial(1)).await?;
         let orders =
@@ -246,6 +286,16 @@ impl<'a> RaceCheck<'a> {
         offsets.sort_by_key(|offset| offset.abs_diff(own_offset));
         for offset in offsets.into_iter().take(MAX_CONTROL_OFFSET_COUNT) {
             let [_, control] = self.run_trial(pair, Schedule::Offset(offset)).await?;
+            analysis.excuse_anomalies(control_orders, &control.trial);
+        }
+        // The control's critical section may be at other messages.
+        for other in
+            Schedule::list_preemptions().filter(|_| matches!(schedule, Schedule::Preempted(_)))
+        {
+            let [_, control] = self.run_trial(pair, other).await?;
+            if !control.was_preempted {
+                break;
+            }
             analysis.excuse_anomalies(control_orders, &control.trial);
         }
         let races = anomalies.iter().map(|trial| analysis.list_races(candidate_orders, trial));

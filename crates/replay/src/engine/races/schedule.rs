@@ -9,6 +9,8 @@ pub(super) const STATEMENT_LATENCY: Duration = Duration::from_millis(2);
 const HALF_STEP_MS: i64 = STATEMENT_LATENCY.as_millis() as i64 / 2;
 /// Further steps of a request are no reference for an offset.
 pub(super) const MAX_STEP_COUNT: usize = 256;
+/// A request is not preempted at further messages to Redis.
+const MAX_PREEMPTION_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Schedule {
@@ -19,24 +21,30 @@ pub(super) enum Schedule {
     /// Both are sent at once, so that they also overlap where neither can be held. Writes to Redis wait
     /// until neither request can continue.
     Simultaneous,
+    /// Request 0 sends this many messages to Redis. Its next one is held while request 1 is executed.
+    Preempted(usize),
 }
 
 impl Schedule {
     /// Two requests of one route then take turns in each step.
     pub const LOCKSTEP: Self = Self::Offset(HALF_STEP_MS);
 
+    pub fn list_preemptions() -> impl Iterator<Item = Self> {
+        (1..=MAX_PREEMPTION_COUNT).map(Self::Preempted)
+    }
+
     pub fn get_first_index(self) -> usize {
         match self {
             Self::Serial(index) => index,
             Self::Offset(milliseconds) => usize::from(milliseconds < 0),
-            Self::Simultaneous => 0,
+            Self::Simultaneous | Self::Preempted(_) => 0,
         }
     }
 
     /// Returns the virtual time between the two requests, unless the second waits for the first.
     pub fn get_delay(self) -> Option<Duration> {
         match self {
-            Self::Serial(_) => None,
+            Self::Serial(_) | Self::Preempted(_) => None,
             Self::Offset(milliseconds) => Some(Duration::from_millis(milliseconds.unsigned_abs())),
             Self::Simultaneous => Some(Duration::ZERO),
         }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use shadowtee_capture::{Failure, Outcome, Timestamp};
 use shadowtee_diff::{Effect, Production, Trial};
+use shadowtee_redis::CommandSequence;
 use shadowtee_state::{Branch, BranchSpec};
 use tokio_util::sync::CancellationToken;
 
@@ -22,12 +23,16 @@ use crate::engine::keys::KeyView;
 use crate::engine::timeline::Timeline;
 use crate::engine::window::WindowPlan;
 use crate::instance::OpenRequest;
+use crate::instance::store::redis::Proxy;
 
 /// Further statements of a trial are not held.
 const MAX_HELD_STATEMENT_COUNT: usize = 1024;
 /// Requests that wait this long for no virtual timer are deadlocked. PostgreSQL detects its own sooner.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// A preempted request continues after this much virtual time, since the other may wait for its lock. No lock and no
+/// client's timeout should expire that soon.
+const PREEMPTION_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// What all trials of two requests start with.
 pub(super) struct TrialInput<'a> {
@@ -47,6 +52,10 @@ pub(super) struct TrialResult {
     pub step_times: [Vec<Duration>; 2],
     /// Whether the branch had the requested rows.
     pub has_state: bool,
+    /// Those of each Redis store until the responses.
+    pub redis_sequences: Vec<CommandSequence>,
+    /// Whether a message to Redis was held.
+    pub was_preempted: bool,
 }
 
 /// How far one request has got.
@@ -70,6 +79,7 @@ struct Driver<'a> {
     release_times: VecDeque<Duration>,
     released_count: usize,
     is_redis_paused: bool,
+    was_preempted: bool,
     /// The request that was sent last, and when.
     current: (usize, Duration),
     call_count: usize,
@@ -83,6 +93,15 @@ impl Driver<'_> {
 
     fn hold_statements(&self, is_enabled: bool) {
         self.list_branches().iter().for_each(|branch| branch.hold_statements(is_enabled));
+    }
+
+    fn list_proxies(&self) -> impl Iterator<Item = &Proxy> {
+        self.executor
+            .instance
+            .stores
+            .list_redis_stores()
+            .into_iter()
+            .filter_map(|it| it.get_proxy())
     }
 
     async fn pause_redis_writes(&mut self, is_paused: bool) -> Result<(), ReplayError> {
@@ -137,6 +156,8 @@ impl Driver<'_> {
         if schedule == Schedule::Simultaneous {
             self.pause_redis_writes(true).await?;
             progress[1 - first].start.cancel();
+        } else if let Schedule::Preempted(passed_count) = schedule {
+            self.list_proxies().for_each(|proxy| proxy.hold_message(passed_count));
         }
         self.send_request(first).await;
         while Instant::now() < deadline && !progress.iter().all(|it| it.has_ended.get()) {
@@ -146,18 +167,32 @@ impl Driver<'_> {
             let timer_delay = self.timeline.wait_for_next_step().await;
             self.record_new_steps();
             let elapsed = self.timeline.elapsed;
+            let is_preempted = self.list_proxies().any(Proxy::is_holding);
+            self.was_preempted |= is_preempted;
             let send_time = match schedule.get_delay() {
                 _ if self.current.0 != first => None,
-                None => progress[first].has_ended.get().then_some(elapsed),
+                None => (is_preempted || progress[first].has_ended.get()).then_some(elapsed),
                 time => time,
             };
             let [send_delay, release_delay] = [send_time, self.release_times.front().copied()]
                 .map(|time| Some(time?.saturating_sub(elapsed)));
-            match [timer_delay, send_delay, release_delay].into_iter().flatten().min() {
+            let resume_delay = is_preempted.then(|| match progress[1 - first].has_ended.get() {
+                true => Duration::ZERO,
+                false => (self.current.1 + PREEMPTION_TIMEOUT).saturating_sub(elapsed),
+            });
+            match [timer_delay, send_delay, release_delay, resume_delay].into_iter().flatten().min()
+            {
                 _ if progress.iter().all(|it| it.has_ended.get()) => break,
                 _ if send_delay == Some(Duration::ZERO) => {
+                    // No message of the second request is held.
+                    self.list_proxies()
+                        .filter(|it| !it.is_holding())
+                        .for_each(Proxy::release_message);
                     self.record_step();
                     self.send_request(1 - first).await;
+                }
+                _ if resume_delay == Some(Duration::ZERO) => {
+                    self.list_proxies().for_each(Proxy::release_message);
                 }
                 _ if self.is_redis_paused && release_delay.is_none() => {
                     self.pause_redis_writes(false).await?;
@@ -208,6 +243,7 @@ impl TrialInput<'_> {
             release_times: VecDeque::new(),
             released_count: 0,
             is_redis_paused: false,
+            was_preempted: false,
             current: Default::default(),
             call_count: 0,
             step_times: Default::default(),
@@ -234,12 +270,14 @@ impl TrialInput<'_> {
             let latency: Duration = self.productions.iter().map(|it| it.capture.latency).sum();
             let result = driver.run(schedule, settings.request_timeout + latency).await;
             driver.hold_statements(false);
+            driver.list_proxies().for_each(Proxy::release_message);
             stop.cancel();
             result
         };
         let (first, second, result) = futures::join!(send(0), send(1), drive);
         result?;
-        let (outcomes, Driver { mut timeline, step_times, .. }) = ([first?, second?], driver);
+        let (outcomes, Driver { mut timeline, step_times, was_preempted, .. }) =
+            ([first?, second?], driver);
         ids.iter().for_each(|&id| instance.recorder.record_response(id));
         timeline.run_window(self.window, settings.call_window).await?;
         let Timeline { effects: mut writes, report, .. } = timeline;
@@ -268,6 +306,10 @@ impl TrialInput<'_> {
             trial: Trial { outcomes, calls, writes, latencies },
             step_times,
             has_state,
+            redis_sequences: (instance.stores.list_redis_stores().iter())
+                .map(|store| store.prompt_sequence.take())
+                .collect(),
+            was_preempted,
         })
     }
 }

@@ -5,10 +5,12 @@
 mod contents;
 mod expiry_events;
 mod parts;
+mod proxy;
 mod state_effects;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +23,8 @@ use shadowtee_database::{ConnectionCount, MigrationEffect, Snapshot, run_blockin
 use shadowtee_diff::{Effect, StoreWrite};
 use shadowtee_masking::{Masker, Policy, is_common_name};
 use shadowtee_redis::{
-    ClockTimes, Command, CommandStream, Key, RedisError, ShadowRedis, SnapshotFile, find_program,
+    ClockTimes, Command, CommandSequence, CommandStream, Key, RedisError, ShadowRedis,
+    SnapshotFile, find_program,
 };
 use shadowtee_sandbox::Sandbox;
 use tokio::sync::Mutex;
@@ -29,12 +32,15 @@ use tokio::sync::Mutex;
 use self::contents::Contents;
 pub(crate) use self::contents::KeyState;
 use self::parts::{Parts, describe_command, escape_name, split_command};
+pub(crate) use self::proxy::Proxy;
 pub use self::state_effects::{KeyChange, LateWrite};
 use self::state_effects::{WriteTracker, get_own_operation};
 use super::{Commits, Store, StoreError, StoreImage, StoreMigration};
 
 /// The operation of every change of a key.
 pub(crate) const WRITE_OPERATION: &str = "write";
+/// The port of a server behind a [`Proxy`]. It is below the range of ephemeral ports.
+const PROXIED_PORT: u16 = 26_380;
 
 impl From<RedisError> for StoreError {
     fn from(error: RedisError) -> Self {
@@ -139,6 +145,8 @@ impl RedisImage {
             quota_bytes: used_bytes.midpoint(self.config.max_memory.as_u64()),
             is_over_quota: Cell::new(false),
             is_paused: Cell::new(false),
+            prompt_sequence: RefCell::default(),
+            proxy: OnceCell::new(),
             server,
             sandbox: sandbox.clone(),
         })
@@ -210,6 +218,9 @@ pub struct RedisStore {
     quota_bytes: u64,
     is_over_quota: Cell<bool>,
     is_paused: Cell<bool>,
+    /// The commands of the last execution until its first `read_commits`.
+    pub(crate) prompt_sequence: RefCell<CommandSequence>,
+    proxy: OnceCell<Proxy>,
     server: ShadowRedis,
     sandbox: Sandbox,
 }
@@ -243,6 +254,26 @@ impl RedisStore {
         }
         self.is_paused.set(is_paused);
         self.add_name(self.server.pause_writes(is_paused).await)
+    }
+
+    /// Makes all later connections pass through a [`Proxy`]. Returns false if they do already.
+    pub(crate) async fn start_proxy(&self) -> Result<bool, StoreError> {
+        if self.proxy.get().is_some() {
+            return Ok(false);
+        }
+        let (key, config) = {
+            let image = self.image.borrow();
+            (RedisConfig::format_addresses_key(&image.name), image.config.clone())
+        };
+        let address = self.sandbox.get_store_address(&key).expect("the server has started there");
+        let server_address = SocketAddr::new(address.ip(), PROXIED_PORT);
+        self.add_name(self.server.set_port(&config, PROXIED_PORT).await)?;
+        let listener = self.add_name(self.sandbox.listen(address).await.map_err(Into::into))?;
+        Ok(self.proxy.set(Proxy::start(&self.sandbox, listener, server_address)).is_ok())
+    }
+
+    pub(crate) fn get_proxy(&self) -> Option<&Proxy> {
+        self.proxy.get()
     }
 
     /// Returns the arguments of the execution's commands that can be keys, and whether each was used before any
@@ -359,6 +390,7 @@ impl Store for RedisStore {
         let now_ms = self.read_clock_ms();
         let response_time_ms = self.response_time_ms.get().unwrap_or(now_ms);
         if self.response_time_ms.replace(Some(response_time_ms)).is_none() {
+            self.prompt_sequence.replace(batch.sequence);
             let timers = self.sandbox.read_timers();
             self.single_timer_delay
                 .set(timers.single_due_at.map(|it| it.saturating_sub(timers.now)));
