@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use shadowtee_config::{Waiver, WaiverKind};
 use shadowtee_diff::matches_pattern;
-use shadowtee_verdict::{RunSummary, Side, UncomparedKind};
+use shadowtee_verdict::{LEAKED_CONNECTION_PREFIX, RunSummary, Side, UncomparedKind};
 
 use crate::acceptance::format_toml_pattern;
 use crate::format_count;
@@ -50,6 +50,9 @@ impl UncomparedEffect {
             }
             UncomparedKind::UnownedCall => {
                 format!("the {side} called {name} outside any request ({count})")
+            }
+            UncomparedKind::UnownedWrite if name.starts_with(LEAKED_CONNECTION_PREFIX) => {
+                format!("the {side} has {name}, and more as the request is repeated ({count})")
             }
             UncomparedKind::UnownedWrite => {
                 format!("the {side} executed {name} outside any request ({count})")

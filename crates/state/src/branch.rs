@@ -236,6 +236,12 @@ impl Branch {
         branch.list_statement_costs()
     }
 
+    /// Returns how many connections the service has open. A private database reports none.
+    pub fn count_connections(&self) -> usize {
+        let BranchKind::Shared(branch) = &self.kind else { return 0 };
+        branch.count_connections()
+    }
+
     /// Whether a transaction has written or locked a row, and is still open.
     pub fn has_open_write(&self) -> bool {
         match &self.kind {

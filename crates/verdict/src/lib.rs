@@ -33,5 +33,5 @@ pub use rare_paths::{PathCounts, RarePath, RarePaths};
 pub use route::{FieldCounts, RouteSummary, SideSummary, UnreproducedCounts};
 pub use summary::{MAX_ROUTE_COUNT, Occurrences, RefusalSummary, RunSummary};
 pub use timeline::Timeline;
-pub use uncompared::{UncomparedEffects, UncomparedKind};
+pub use uncompared::{LEAKED_CONNECTION_PREFIX, UncomparedEffects, UncomparedKind};
 pub use verdict::{InconclusiveReason, Verdict, VerdictCounts, VerdictKind};

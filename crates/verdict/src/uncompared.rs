@@ -8,6 +8,9 @@ use shadowtee_capture::define_reasons;
 use crate::Side;
 use crate::bounded_map::{MAX_KEY_COUNT, get_entry};
 
+/// Precedes the route in the name of an [`UncomparedKind::UnownedWrite`] that is a leak of connections.
+pub const LEAKED_CONNECTION_PREFIX: &str = "a database connection left open by ";
+
 define_reasons! {
     /// A kind of effect that fails the release gate unless it is waived.
     UncomparedKind {

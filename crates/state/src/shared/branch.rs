@@ -189,6 +189,11 @@ impl SharedBranch {
         self.slot.list_indexes().any(|index| extension.has_open_write_transaction(index))
     }
 
+    pub fn count_connections(&self) -> usize {
+        let extension = &self.slot.server.extension;
+        self.slot.list_indexes().map(|index| extension.list_backend_ids(index).len()).sum()
+    }
+
     pub fn count_abandoned_writes(&self) -> u32 {
         let extension = &self.slot.server.extension;
         self.slot.list_indexes().map(|index| extension.count_abandoned_writes(index)).sum()

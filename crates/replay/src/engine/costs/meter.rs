@@ -21,6 +21,8 @@ pub(in crate::engine) struct SideCost {
     pub(super) has_waited: bool,
     /// Whether the processes had not executed the request's route before.
     pub is_cold: bool,
+    /// How many more database connections were open after the execution than before it.
+    pub(super) connection_growth: i64,
 }
 
 impl SideCost {
@@ -44,6 +46,7 @@ pub(in crate::engine) struct CostMeter {
     initial_statements: Cell<Option<Vec<StatementCost>>>,
     /// The statements' totals at `stop`.
     final_statements: Cell<Vec<StatementCost>>,
+    initial_connection_count: Cell<i64>,
     cost: RefCell<SideCost>,
     /// The service's number of restarts, and the routes that it has executed since the last one.
     warm_routes: RefCell<(u64, HashSet<RouteKey>)>,
@@ -51,6 +54,10 @@ pub(in crate::engine) struct CostMeter {
 
 pub(in crate::engine) fn list_statements(instance: &Instance) -> Vec<StatementCost> {
     instance.stores.branches.iter().flat_map(Branch::list_statement_costs).collect()
+}
+
+fn count_connections(instance: &Instance) -> i64 {
+    instance.stores.branches.iter().map(|branch| branch.count_connections() as i64).sum()
 }
 
 /// Returns the part of `later` that followed `earlier`. Two databases can have a statement with one hash.
@@ -73,6 +80,7 @@ impl CostMeter {
     /// Call it just before the request is sent.
     pub fn start(&self, instance: &Instance) {
         self.initial_statements.set(Some(list_statements(instance)));
+        self.initial_connection_count.set(count_connections(instance));
         instance.get_service().start_cpu_measurement();
     }
 
@@ -87,7 +95,7 @@ impl CostMeter {
             background_hashes: initial.iter().map(|it| it.hash).collect(),
             cpu_time: instance.get_service().measure_cpu_time(),
             has_waited: !elapsed.is_zero(),
-            is_cold: false,
+            ..SideCost::default()
         });
         self.final_statements.set(totals.to_vec());
     }
@@ -100,6 +108,7 @@ impl CostMeter {
         route: Option<RouteKey>,
     ) -> SideCost {
         let mut cost = self.cost.take();
+        cost.connection_growth = count_connections(instance) - self.initial_connection_count.get();
         let late_statements = subtract_statements(totals, &self.final_statements.take());
         cost.background_hashes.extend(late_statements.iter().map(|it| it.hash));
         let (restart_count, routes) = &mut *self.warm_routes.borrow_mut();

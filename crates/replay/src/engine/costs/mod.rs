@@ -3,6 +3,7 @@
 //! The `meter` measures every execution. A request that is clearly more expensive on the candidate is repeated
 //! on other processes, until one such request has been confirmed for its route and metric.
 
+mod connection_leaks;
 mod meter;
 
 use std::collections::BTreeMap;
@@ -11,6 +12,7 @@ use foldhash::{HashMap, HashSet};
 use shadowtee_state::StatementCost;
 use shadowtee_verdict::{CostMetric, MetricSummary};
 
+pub(super) use self::connection_leaks::{LeakHistory, LeakTest, get_connection_surplus};
 pub(super) use self::meter::{CostMeter, SideCost, list_statements};
 use super::pair::Execution;
 use crate::routes::{Backoff, RouteKey};
@@ -49,6 +51,7 @@ pub(super) struct CostProfile {
     /// The statements that have run outside a request. A job may also run them while a request waits.
     background_hashes: HashSet<u64>,
     histories: HashMap<(RouteKey, CostMetric), MetricHistory>,
+    pub leak_histories: HashMap<RouteKey, LeakHistory>,
 }
 
 /// Whether the candidate has an increase in each of `executions`, and its least value exceeds the control's

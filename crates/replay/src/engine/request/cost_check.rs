@@ -1,11 +1,15 @@
 //! Summarizes a request's cost, and repeats the request to confirm an increase.
 
-use shadowtee_verdict::{ConfirmedIncrease, CostMetric, MetricSummary, RequestCost, Side};
+use shadowtee_diff::format_route;
+use shadowtee_verdict::{
+    ConfirmedIncrease, CostMetric, LEAKED_CONNECTION_PREFIX, MetricSummary, RequestCost, Side,
+    UncomparedKind,
+};
 
 use super::repetition::MAX_SHORT_SESSION_LENGTH;
 use super::{Outcome, RequestReplay};
 use crate::ReplayError;
-use crate::engine::costs::is_consistent_increase;
+use crate::engine::costs::{LeakTest, get_connection_surplus, is_consistent_increase};
 use crate::engine::pair::Execution;
 use crate::engine::pool::AllowedHistory;
 
@@ -37,8 +41,43 @@ impl RequestReplay<'_> {
             }
             metrics.push((metric, summary));
         }
+        let surplus = if is_cold { 0 } else { get_connection_surplus(execution) };
+        if profile.borrow_mut().leak_histories.entry(route).or_default().add_request(surplus) {
+            let result = Box::pin(self.check_connection_leak(outcome)).await;
+            let histories = &mut profile.borrow_mut().leak_histories;
+            histories.entry(route).or_default().record_attempt(matches!(result, Ok(true)));
+            result?;
+        }
         let latencies = [execution.round.candidate.latency, execution.round.control.latency];
         Ok(RequestCost { metrics, latencies, is_cold })
+    }
+
+    /// Repeats the request while the candidate's open connections grow. Returns whether they leak, and counts that as
+    /// an uncompared effect.
+    async fn check_connection_leak(&self, first: &Outcome) -> Result<bool, ReplayError> {
+        let (engine, mut test) = (self.engine, LeakTest::default());
+        let lease = engine
+            .pool
+            .lease_spare_pair(&engine.production, AllowedHistory::Any, self.subject)
+            .await?;
+        let is_leak = loop {
+            let execution = lease.pair.execute(self.build_input(&first.view, 0)).await?;
+            if let Some(is_leak) = test.add_execution(get_connection_surplus(&execution)) {
+                break is_leak;
+            }
+        };
+        if is_leak {
+            // All executors share the server's limit of connections.
+            lease.pair.restart_services();
+            let route = format_route(&self.subject.production.capture);
+            engine.context.summary.borrow_mut().add_uncompared_effect(
+                Side::Candidate,
+                UncomparedKind::UnownedWrite,
+                &format!("{LEAKED_CONNECTION_PREFIX}{route}"),
+                test.max_surplus as u64,
+            );
+        }
+        Ok(is_leak)
     }
 
     async fn confirm_increase(
