@@ -41,17 +41,48 @@ fn has_encoded_address(header: &MailHeader) -> bool {
         < count_addresses(addrparse(&header.get_value())).min(1)
 }
 
+/// Counts the commas of `header` that are outside quotes and comments, and so separate addresses.
+fn count_separators(header: &MailHeader) -> usize {
+    let (mut count, mut end, mut bytes) = (0, None, header.get_value_raw().iter());
+    while let Some(&byte) = bytes.next() {
+        match (byte, end) {
+            (b'\\', Some(_)) => _ = bytes.next(),
+            (_, Some(_)) => end = end.filter(|&end| end != byte),
+            (b'"', None) => end = Some(b'"'),
+            (b'(', None) => end = Some(b')'),
+            _ => count += usize::from(byte == b','),
+        }
+    }
+    count
+}
+
+/// Returns the addresses of `header` in one spelling, or else its text. A mark follows if a client would read other ones.
+fn format_addresses(header: &MailHeader) -> String {
+    let value = header.get_value();
+    match addrparse_header(header) {
+        _ if has_encoded_address(header) => {
+            format!("{} (no address outside the encoded words)", value.trim())
+        }
+        Ok(list) if count_separators(header) < list.count_addrs() => list.to_string(),
+        _ if count_separators(header) > 0 => format!("{} (a comma outside quotes)", value.trim()),
+        _ => value.trim().into(),
+    }
+}
+
 fn build_headers(headers: &[MailHeader]) -> WriteValue {
     let names = headers.iter().map(|header| (header.get_key().to_ascii_lowercase(), header));
     let compared = names
         .filter(|(name, _)| !SKIPPED_HEADERS.iter().chain(&PARSED_HEADERS).any(|it| it == name));
     let values = compared.map(|(name, header)| {
-        let value = header.get_value();
-        let mark = match ADDRESS_HEADERS.contains(&&*name) && has_encoded_address(header) {
-            true => " (no address outside the encoded words)",
-            false => "",
+        let mut value = match ADDRESS_HEADERS.contains(&&*name) {
+            true => format_addresses(header),
+            false => header.get_value().trim().into(),
         };
-        (name, build_text([value.trim(), mark].concat()))
+        // Only UTF-8 may occur outside an encoded word (RFC 6532).
+        if str::from_utf8(header.get_value_raw()).is_err() {
+            value.push_str(" (not UTF-8)");
+        }
+        (name, build_text(value))
     });
     WriteValue::Headers(values.collect())
 }
@@ -188,6 +219,23 @@ mod tests {
         let expected = decode_sender("=?utf-8?q?Caf=C3=A9?= <a@a.test>");
         assert_eq!(decode_sender("=?UTF-8?B?Q2Fmw6k=?= <a@a.test>"), expected);
         assert_ne!(decode_sender("=?utf-8?q?Caf=C3=A9_=3Ca=40a=2Etest=3E?="), expected);
+    }
+
+    #[test]
+    fn headers_are_compared_as_a_client_reads_them() {
+        let decode_header = |line: &[u8]| decode_message(&[line, b"\r\n\r\n"].concat()).unwrap();
+        let cases: [(&[u8], &[u8], _); 6] = [
+            (b"From: Big Shop <a@a.test>", b"From: \"Big Shop\" <a@a.test>", true),
+            (b"To: a@a.test, b@a.test", b"To: <a@a.test>,<b@a.test>", true),
+            (b"From: \"A, B\" <a@a.test>", b"From: =?utf-8?q?A=2C_B?= <a@a.test>", true),
+            (b"From: \"A, B\" <a@a.test>", b"From: A, B <a@a.test>", false),
+            (b"From: Big Shop <a@a.test>", b"From: Shop <a@a.test>", false),
+            (b"Subject: =?utf-8?q?Caf=C3=A9?=", b"Subject: Caf\xe9", false),
+        ];
+        for (left, right, is_equal) in cases {
+            let name = right.escape_ascii();
+            assert_eq!(decode_header(left) == decode_header(right), is_equal, "{name}");
+        }
     }
 
     #[test]
