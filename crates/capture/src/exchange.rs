@@ -13,10 +13,16 @@ use crate::{Headers, SessionId, Slot};
 pub const UNENDED_STREAM_HEADER: &str = "unended-stream";
 /// Marks a sandbox's call whose client was still waiting well after production's had timed out.
 pub const UNEXPIRED_TIMEOUT_HEADER: &str = "unexpired-timeout";
+/// Marks a sandbox's write that waited for the answer to a related write, which production began after this one.
+pub const REVERSED_ORDER_HEADER: &str = "reversed-order";
+/// Marks a sandbox's retry that came well before the time in `Retry-After`, for which production waited.
+pub const EARLY_RETRY_HEADER: &str = "early-retry";
 /// Marks a two-way stream in which a sandboxed service stayed silent where production's had sent a message.
 pub const STALLED_STREAM_HEADER: &str = "stalled-stream";
 /// The pseudo-header of [`Response::set_turns`]: a list of `REQUEST_COUNT/RESPONSE_COUNT`.
 pub const TURNS_HEADER: &str = ":turns";
+/// The pseudo-header of [`Response::set_gzip_input`].
+pub const GZIP_INPUT_HEADER: &str = ":gzip-input";
 /// The pseudo-header of [`Response::set_separate_status`].
 const SEPARATE_STATUS_HEADER: &str = ":separate-status";
 /// `START-END` in milliseconds. A tee copies no pseudo-header, and none is sent to a service.
@@ -169,6 +175,17 @@ impl Response {
     pub fn set_body_interval(&mut self, interval: &Range<Duration>) {
         let text = format!("{}-{}", interval.start.as_millis(), interval.end.as_millis());
         self.headers.push(BODY_INTERVAL_HEADER, text.as_bytes());
+    }
+
+    /// Stores that the body which the service received was compressed with gzip. That is the request's in an inbound
+    /// exchange, and the response's in a call.
+    pub fn set_gzip_input(&mut self) {
+        self.headers.push(GZIP_INPUT_HEADER, b"true");
+    }
+
+    /// Returns what [`Self::set_gzip_input`] has stored.
+    pub fn has_gzip_input(&self) -> bool {
+        self.headers.get(GZIP_INPUT_HEADER).is_some()
     }
 
     /// Stores the session of the cookie that this response replaced.

@@ -15,8 +15,9 @@ mod time;
 
 pub use baggage::{BAGGAGE_HEADER, CallContext, SANDBOX_VARIABLE};
 pub use exchange::{
-    BodyPause, Exchange, Failure, Outcome, PREVIOUS_SESSION_HEADER, PartialResponse, Request,
-    Response, STALLED_STREAM_HEADER, Scheme, TURNS_HEADER, Turn, UNENDED_STREAM_HEADER,
+    BodyPause, EARLY_RETRY_HEADER, Exchange, Failure, GZIP_INPUT_HEADER, Outcome,
+    PREVIOUS_SESSION_HEADER, PartialResponse, REVERSED_ORDER_HEADER, Request, Response,
+    STALLED_STREAM_HEADER, Scheme, TURNS_HEADER, Turn, UNENDED_STREAM_HEADER,
     UNEXPIRED_TIMEOUT_HEADER,
 };
 pub use headers::Headers;
@@ -29,7 +30,8 @@ pub use record::{
     RawCapture, RawOrigin, Record, RecordHeader, get_dictionary_id, get_payload_route,
 };
 pub use row::{
-    ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema, escape_invalid_utf8,
+    ColumnSchema, ColumnValue, RowChange, RowOperation, TableSchema, TransactionIdentity,
+    escape_invalid_utf8,
 };
 pub use slot::{SLOT_COUNT, ShardId, ShardMap, Slot, SlotRange};
 pub use slot_table::{Ownership, SlotTable, Split};

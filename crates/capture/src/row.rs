@@ -1,6 +1,8 @@
 //! Rows that a service wrote to its shadow database.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -115,5 +117,30 @@ impl RowChange {
         let values = self.old_values.iter().zip(&self.new_values);
         let mut columns = self.table.columns.iter().zip(values);
         columns.any(|(column, (old, new))| old != new && (column.is_key || !has_key))
+    }
+}
+
+/// The ID of a committed transaction, and what it wrote.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TransactionIdentity {
+    /// The low 32 bits of its ID.
+    pub id: u32,
+    /// A hash of the set of its tables.
+    pub table_hash: u64,
+    /// A hash of the table and the primary key of each row that it inserted or updated.
+    pub row_hashes: BTreeSet<u64>,
+}
+
+impl TransactionIdentity {
+    /// Describes the transaction with `id` and `rows`.
+    pub fn new(id: u32, rows: &[RowChange]) -> Self {
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        let tables = BTreeSet::from_iter(rows.iter().map(|row| &row.table.name));
+        let row_hashes = rows.iter().filter_map(|row| {
+            let values = row.table.columns.iter().zip(&row.new_values);
+            let key = Vec::from_iter(values.filter(|it| it.0.is_key).map(|it| it.1));
+            (!key.is_empty()).then(|| hasher.hash_one((&row.table.name, key)))
+        });
+        Self { id, row_hashes: row_hashes.collect(), table_hash: hasher.hash_one(tables) }
     }
 }

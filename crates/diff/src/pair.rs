@@ -14,8 +14,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::body::{Format, WHITESPACE_SUFFIX, decode};
 use crate::channel::{
-    SHARED_CALL_SUFFIX, are_stream_ids_near, is_call_marker, is_request_count, is_side_only_field,
-    is_unaccepted_encoding, normalize_graphql,
+    SHARED_CALL_SUFFIX, are_stream_ids_near, is_call_marker, is_request_count, is_sequence_marker,
+    is_side_only_field, is_unaccepted_encoding, normalize_graphql,
 };
 use crate::deviation::{ChangedTerm, Deviation};
 use crate::escape::Escaping;
@@ -41,6 +41,8 @@ const CLAIMS_SUFFIX: &str = ".(claims)";
 /// Follows [`CLAIMS_SUFFIX`], or the field of a password hash, in the field that says whether the control's
 /// secret verifies the value.
 const VERIFIED_SUFFIX: &str = ".(verified)";
+/// Follows a field with a transaction ID. It is false if only the candidate has overwritten that transaction's row since.
+const CURRENT_SUFFIX: &str = ".(current transaction)";
 const ETAG_FIELD: &str = "headers.etag";
 /// A shorter cookie is a setting, not a credential.
 const MIN_CREDENTIAL_LENGTH: usize = 12;
@@ -358,7 +360,9 @@ impl<'a> Pair<'a> {
             false if is_unaccepted_encoding(field) => {
                 !is_with_production && *kind == DifferenceKind::Extra
             }
-            false if field.ends_with(WHITESPACE_SUFFIX) => !is_with_production,
+            false if field.ends_with(WHITESPACE_SUFFIX) || is_sequence_marker(field) => {
+                !is_with_production
+            }
             // The header's own field has its presence.
             false if is_side_only_field(field) => {
                 !is_with_production
@@ -382,6 +386,12 @@ impl<'a> Pair<'a> {
     fn compare_claims(&mut self, channel: Channel, field: &str, texts: [&str; 2]) {
         if matches!(self.relation, Relation::Production(..)) {
             return;
+        }
+        // An ID varies between executions, so noise would excuse this in `field`.
+        if matches!(self.relation, Relation::Sides)
+            && self.known_keys.is_some_and(|it| it.is_outdated_transaction(texts[0], texts[1]))
+        {
+            self.add_failed_check(channel, [field, CURRENT_SUFFIX]);
         }
         if texts[0].contains('$') {
             self.compare_secrets(channel, field, texts);
@@ -410,15 +420,20 @@ impl<'a> Pair<'a> {
     fn compare_secrets(&mut self, channel: Channel, field: &str, values: [&str; 2]) {
         let find_secret = &self.scope.settings.find_secret;
         if find_secret(values[0]).is_some_and(|index| find_secret(values[1]) != Some(index)) {
-            let results = [true, false].map(Value::Bool);
-            self.walk(channel, |walker| {
-                let compare = |walker: &mut Walker<'_, '_>| {
-                    let [expected, actual] = results.map(|it| Some(Operand::Owned(it)));
-                    walker.add(DifferenceKind::Changed, expected, actual);
-                };
-                walker.descend(&[field, VERIFIED_SUFFIX], compare);
-            });
+            self.add_failed_check(channel, [field, VERIFIED_SUFFIX]);
         }
+    }
+
+    /// Adds a deviation from true to false in the field with the parts `field`.
+    fn add_failed_check(&mut self, channel: Channel, field: [&str; 2]) {
+        let results = [true, false].map(Value::Bool);
+        self.walk(channel, |walker| {
+            let compare = |walker: &mut Walker<'_, '_>| {
+                let [expected, actual] = results.map(|it| Some(Operand::Owned(it)));
+                walker.add(DifferenceKind::Changed, expected, actual);
+            };
+            walker.descend(&field, compare);
+        });
     }
 
     pub(crate) fn add_generated_field(&mut self, channel: Channel, field: &str) {

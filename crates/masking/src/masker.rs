@@ -209,6 +209,7 @@ impl Masker {
             }
             if let Some(response) = exchange.outcome.received_response_mut() {
                 add_rpc_framing(&self.policy, capture, is_inbound, response);
+                add_input_coding(capture, is_inbound, response);
             }
             if let Some((session, response)) =
                 previous_session.zip(exchange.outcome.received_response_mut())
@@ -510,6 +511,19 @@ impl<'a> Walker<'a> {
         let masked = self.mask_body(cursor, &content, &content_type).map_err(add_context)?;
         let message = Message { body: Some(&masked), original_bodies: [body, &content], ..message };
         Ok((self.mask_headers(message, headers)?, masked.bytes))
+    }
+}
+
+/// Stores in the `masked` response whether the service received the body of `capture` with gzip, which masking removes.
+fn add_input_coding(capture: &RawCapture, is_inbound: bool, masked: &mut Response) {
+    let exchange = &capture.exchange;
+    let headers = match is_inbound {
+        true => Some(&exchange.request.headers),
+        false => exchange.outcome.response().map(|response| &response.headers),
+    };
+    let coding = headers.and_then(|headers| headers.get("content-encoding"));
+    if coding.is_some_and(|coding| coding.eq_ignore_ascii_case(b"gzip")) {
+        masked.set_gzip_input();
     }
 }
 

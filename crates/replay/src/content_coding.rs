@@ -1,6 +1,11 @@
-//! Removes the content coding from what a sandboxed service sent, as masking does for production.
+//! Removes the content coding from what a sandboxed service sent, as masking does for production. Restores it in
+//! what the service receives.
+
+use std::io::Write;
 
 use bytes::Bytes;
+use flate2::Compression;
+use flate2::write::GzEncoder;
 use shadowtee_capture::{Headers, Request};
 use shadowtee_diff::{CALL_ENCODING, UNACCEPTED_ENCODING};
 use shadowtee_masking::decode_content;
@@ -8,6 +13,25 @@ use shadowtee_masking::decode_content;
 const CONTENT_ENCODING: &str = "content-encoding";
 /// The comparison skips `Content-Encoding`, but not this field.
 const UNDECODABLE_ENCODING: &str = "undecodable-content-encoding";
+
+/// A header with one of these in its name may cover the body, and was computed without the coding.
+const INTEGRITY_WORDS: [&str; 9] =
+    ["checksum", "crc", "digest", "hash", "hmac", "md5", "sha1", "sha256", "sig"];
+
+/// Gives `body` the gzip coding that masking has removed, unless one of `headers` may cover it. The data is only
+/// framed, since its size does not matter.
+pub(crate) fn restore_gzip(headers: &mut Headers, body: &mut Bytes) {
+    let is_integrity_field = |name: &str| INTEGRITY_WORDS.iter().any(|word| name.contains(word));
+    if body.is_empty()
+        || headers.iter().any(|(name, _)| name == CONTENT_ENCODING || is_integrity_field(name))
+    {
+        return;
+    }
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::none());
+    let encoded = encoder.write_all(body).and_then(|()| encoder.finish());
+    *body = encoded.expect("a write to memory succeeds").into();
+    headers.push(CONTENT_ENCODING, b"gzip");
+}
 
 /// A body that cannot be decoded is left as it is, and its message is marked with a field.
 pub(crate) fn decode_body(headers: &mut Headers, body: &mut Bytes) {
@@ -55,21 +79,21 @@ fn list_items(headers: &Headers, name: &str) -> Vec<String> {
         .collect()
 }
 
-/// Marks a response with a field if it has a content coding that `request_headers` do not accept. A
-/// client that sends no `Accept-Encoding` usually decodes none.
-pub(crate) fn mark_unaccepted_coding(request_headers: &Headers, response_headers: &mut Headers) {
-    let is_accepted = |coding: &String| {
-        let offers = list_items(request_headers, "accept-encoding");
-        let find_weight = |name: &str| {
-            let mut offers = offers.iter().map(|it| it.split_once(";q=").unwrap_or((it, "1")));
-            offers.find(|offer| offer.0 == name).map(|offer| offer.1.parse().unwrap_or(1.0))
-        };
-        matches!(&**coding, "" | "identity")
-            || find_weight(coding).or_else(|| find_weight("*")).is_some_and(|weight| weight > 0.0)
+/// Whether `request_headers` accept `coding`. A client that sends no `Accept-Encoding` usually decodes none.
+pub(crate) fn is_coding_accepted(request_headers: &Headers, coding: &str) -> bool {
+    let offers = list_items(request_headers, "accept-encoding");
+    let find_weight = |name: &str| {
+        let mut offers = offers.iter().map(|it| it.split_once(";q=").unwrap_or((it, "1")));
+        offers.find(|offer| offer.0 == name).map(|offer| offer.1.parse().unwrap_or(1.0))
     };
-    if let Some(coding) =
-        list_items(response_headers, CONTENT_ENCODING).iter().find(|it| !is_accepted(it))
-    {
+    matches!(coding, "" | "identity")
+        || find_weight(coding).or_else(|| find_weight("*")).is_some_and(|weight| weight > 0.0)
+}
+
+/// Marks a response with a field if it has a content coding that `request_headers` do not accept.
+pub(crate) fn mark_unaccepted_coding(request_headers: &Headers, response_headers: &mut Headers) {
+    let codings = list_items(response_headers, CONTENT_ENCODING);
+    if let Some(coding) = codings.iter().find(|it| !is_coding_accepted(request_headers, it)) {
         response_headers.push(UNACCEPTED_ENCODING, coding.as_bytes());
     }
 }
@@ -91,6 +115,17 @@ mod tests {
             let mut headers = Headers::from_iter([(CONTENT_ENCODING, "gzip")]);
             mark_unaccepted_coding(&request_headers, &mut headers);
             assert_eq!(headers.get(UNACCEPTED_ENCODING).is_some(), is_marked, "{offer:?}");
+        }
+    }
+
+    #[test]
+    fn gzip_is_restored_unless_a_header_may_cover_the_body() {
+        for (name, is_restored) in [("content-type", true), ("x-hub-signature-256", false)] {
+            let (mut headers, mut body) = (Headers::from_iter([(name, "a")]), Bytes::from("{}"));
+            restore_gzip(&mut headers, &mut body);
+            assert_eq!(body != "{}", is_restored, "{name}");
+            decode_body(&mut headers, &mut body);
+            assert_eq!(body, "{}");
         }
     }
 

@@ -1,10 +1,12 @@
 //! Turns a capture into the request that each side gets.
 
+use std::borrow::Cow;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use shadowtee_capture::{CallContext, Capture, Request};
+use shadowtee_capture::{CallContext, Capture, Request, Response};
 use shadowtee_diff::{SessionState, Sides};
 
+use crate::content_coding::restore_gzip;
 use crate::context::RunContext;
 use crate::credentials::{AssumedSignature, SignatureChoice, restore_expired_tokens};
 use crate::http_client::WireRequest;
@@ -27,7 +29,14 @@ impl RunContext {
     ) -> Option<(Request, WireRequest)> {
         let call_context = CallContext { parent: capture.header.id, slot: capture.header.slot };
         let call = self.masker.policy().detect_call(&request);
-        let mut encoded = WireRequest::new(&request, call, call_context).ok()?;
+        let mut sent = Cow::Borrowed(&request);
+        if call.is_none()
+            && capture.exchange.outcome.response().is_some_and(Response::has_gzip_input)
+        {
+            let Request { headers, body, .. } = sent.to_mut();
+            restore_gzip(headers, body);
+        }
+        let mut encoded = WireRequest::new(&sent, call, call_context).ok()?;
         encoded
             .turns
             .extend(capture.exchange.outcome.response().iter().flat_map(|it| it.get_turns()));

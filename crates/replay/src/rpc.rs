@@ -10,12 +10,15 @@ use shadowtee_interceptor::{PendingCall, RefusalReason, Responder};
 use shadowtee_masking::Policy;
 
 use crate::answer_delays::AnswerDelay;
-use crate::content_coding::{decode_body, decode_call_body, mark_compression};
+use crate::content_coding::{
+    decode_body, decode_call_body, is_coding_accepted, mark_compression, restore_gzip,
+};
 
 /// Answers one outbound call in its own protocol.
 pub(crate) struct CallResponder {
     responder: Responder,
     call: Option<Call>,
+    accepts_gzip: bool,
 }
 
 impl CallResponder {
@@ -36,7 +39,8 @@ impl CallResponder {
             Ok(None) => decode_call_body(&mut request),
             Err(error) => mark_undecodable(error, &mut request.headers),
         }
-        Some((request, Self { responder, call }))
+        let accepts_gzip = call.is_none() && is_coding_accepted(&request.headers, "gzip");
+        Some((request, Self { responder, call, accepts_gzip }))
     }
 
     /// Makes the interceptor wait for `delay` on the sandbox's virtual timers, so the sandbox can be idle.
@@ -55,6 +59,14 @@ impl CallResponder {
             && let Ok(encoded) = call.encode_response(response)
         {
             *response = encoded;
+        }
+        // The position of a pause refers to its decoded bytes.
+        if let Outcome::Response(response) = &mut outcome
+            && self.accepts_gzip
+            && response.has_gzip_input()
+            && response.get_body_pause().is_none()
+        {
+            restore_gzip(&mut response.headers, &mut response.body);
         }
         self.responder.answer(recording.header.id, &outcome, recording.latency);
     }

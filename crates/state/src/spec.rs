@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use shadowtee_capture::{RowChange, TableSchema, Timestamp};
+use shadowtee_capture::{RowChange, TableSchema, Timestamp, TransactionIdentity};
 use shadowtee_database::{
     ChangeLogReader, DatabaseError, DatabaseEvent, DatabaseImage, PatchOperation,
 };
@@ -88,7 +88,7 @@ pub struct BranchCommits {
     /// The changes of each transaction, in commit order within each database.
     pub transactions: Vec<Vec<RowChange>>,
     /// The IDs of those transactions. A private database reports none.
-    pub transaction_ids: Vec<u32>,
+    pub transaction_ids: Vec<TransactionIdentity>,
     /// Notifications and similar effects.
     pub events: Vec<DatabaseEvent>,
     /// The large objects that were written or removed, as inserts and deletes of a table that a patch can have too. Its

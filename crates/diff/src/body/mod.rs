@@ -20,6 +20,8 @@ use crate::value::{Member, Value};
 
 /// Ends the field that says that an XML body is not in the encoding which it declares.
 pub(crate) const MISDECLARED_ENCODING: &str = "(misdeclared encoding)";
+/// Ends the field that marks an XML document whose declaration follows white space, which XML 1.0 forbids.
+pub(crate) const MISPLACED_DECLARATION: &str = "(misplaced declaration)";
 
 /// A body that is not valid in its format.
 #[derive(Debug, thiserror::Error)]
@@ -99,6 +101,20 @@ pub(crate) fn describe_byte_order_mark(headers: &Headers, body: &[u8]) -> Option
             Format::Xml | Format::Html | Format::EventStream
         );
     has_mark.then(|| ("body.(byte order mark)".into(), Value::Bool(true)))
+}
+
+/// Returns a member that marks `body` if it is XML, and white space precedes its declaration. Only the sides are
+/// compared in it.
+pub(crate) fn describe_misplaced_declaration(
+    headers: &Headers,
+    body: &[u8],
+) -> Option<Member<'static>> {
+    let content = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    let rest = content.trim_ascii_start().strip_prefix(b"<?xml")?;
+    let is_misplaced = !content.starts_with(b"<")
+        && rest.first().is_some_and(u8::is_ascii_whitespace)
+        && matches!(get_message_format(headers, body), Format::Xml);
+    is_misplaced.then(|| (format!("body.{MISPLACED_DECLARATION}").into(), Value::Bool(true)))
 }
 
 /// Returns a member that stands for what decoding removes from a call's `body`, although its receiver may depend on

@@ -1,7 +1,8 @@
 //! The channel of outbound calls. A field is `METHOD host/template`, then `path`, `query.NAME`,
 //! `headers.NAME` or `body`.
 //!
-//! Retries are folded into the call that they repeat. The order of calls is not compared.
+//! Retries are folded into the call that they repeat. The order of calls is compared only through
+//! the marks that the caller gives them.
 
 use std::borrow::Cow;
 use std::collections::{BTreeSet, HashMap};
@@ -13,7 +14,7 @@ use super::credential::hash_signatures;
 use super::message::{VERIFIED_SIGNATURE, are_headers_equal, build_headers, is_side_only_field};
 use crate::body::{
     Format, decode, decode_message_body, describe_byte_order_mark, describe_call_spelling,
-    elide_json_bodies, parse_form,
+    describe_misplaced_declaration, elide_json_bodies, parse_form,
 };
 use crate::identifier::{FieldName, looks_random, renumber_calls};
 use crate::input::{CallAnswer, Effect, ObservedCall, is_safe_method};
@@ -134,6 +135,7 @@ fn build_tree_with_body<'a>(request: &'a Request, mut body: Value<'a>) -> Value<
         ("headers".into(), build_headers(Channel::Calls, &request.headers)),
     ];
     members.extend(describe_byte_order_mark(&request.headers, &request.body));
+    members.extend(describe_misplaced_declaration(&request.headers, &request.body));
     members.extend(describe_call_spelling(&request.headers, &request.body));
     Value::Object(members)
 }

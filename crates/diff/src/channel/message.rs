@@ -3,12 +3,13 @@
 use std::borrow::Cow;
 
 use shadowtee_capture::{
-    Headers, PREVIOUS_SESSION_HEADER, STALLED_STREAM_HEADER, TURNS_HEADER, UNEXPIRED_TIMEOUT_HEADER,
+    EARLY_RETRY_HEADER, GZIP_INPUT_HEADER, Headers, PREVIOUS_SESSION_HEADER, REVERSED_ORDER_HEADER,
+    STALLED_STREAM_HEADER, TURNS_HEADER, UNEXPIRED_TIMEOUT_HEADER,
 };
 use shadowtee_verdict::Channel;
 
 use super::credential::hash_credential;
-use crate::body::MISDECLARED_ENCODING;
+use crate::body::{MISDECLARED_ENCODING, MISPLACED_DECLARATION};
 use crate::pair::Pair;
 use crate::value::{Member, Value};
 
@@ -42,6 +43,7 @@ pub(crate) fn is_side_only_field(field: &str) -> bool {
     field.ends_with(CREDENTIAL_SUFFIX)
         || is_request_count(field)
         || is_call_marker(field)
+        || is_sequence_marker(field)
         || is_unaccepted_encoding(field)
 }
 
@@ -54,9 +56,16 @@ pub(crate) fn is_call_marker(field: &str) -> bool {
         CALL_ENCODING,
         INVALID_SIGNATURE,
         MISDECLARED_ENCODING,
+        MISPLACED_DECLARATION,
     ]
     .iter()
     .any(|it| field.ends_with(it))
+}
+
+/// Whether `field` marks a call's order or time. Either side's mark is a difference, so that a control whose order or
+/// backoff is random shows its noise.
+pub(crate) fn is_sequence_marker(field: &str) -> bool {
+    [REVERSED_ORDER_HEADER, EARLY_RETRY_HEADER].iter().any(|it| field.ends_with(it))
 }
 
 pub(crate) fn is_unaccepted_encoding(field: &str) -> bool {
@@ -83,6 +92,7 @@ fn is_incidental(name: &str) -> bool {
         name,
         PREVIOUS_SESSION_HEADER
             | TURNS_HEADER
+            | GZIP_INPUT_HEADER
             | "accept-encoding"
             | "age"
             | "alt-svc"

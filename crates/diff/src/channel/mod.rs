@@ -19,7 +19,8 @@ pub use self::message::{
     CALL_ENCODING, INVALID_SIGNATURE, UNACCEPTED_ENCODING, UNRETRYABLE_ERROR, VERIFIED_SIGNATURE,
 };
 pub(crate) use self::message::{
-    is_call_marker, is_request_count, is_side_only_field, is_unaccepted_encoding,
+    is_call_marker, is_request_count, is_sequence_marker, is_side_only_field,
+    is_unaccepted_encoding,
 };
 pub(crate) use self::rows::RowVersions;
 pub use self::rows::{OwnColumn, OwnRow, OwnRows, RowDifference, format_table_name};

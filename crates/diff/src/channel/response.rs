@@ -7,8 +7,8 @@ use shadowtee_verdict::{Channel, DifferenceKind};
 
 use super::message::{are_headers_equal, build_cookies, build_headers};
 use crate::body::{
-    Format, decode, decode_message_body, describe_byte_order_mark, elide_json_bodies,
-    get_message_format,
+    Format, decode, decode_message_body, describe_byte_order_mark, describe_misplaced_declaration,
+    elide_json_bodies, get_message_format,
 };
 use crate::deviation::{Deviation, ValueSummary};
 use crate::pair::{Pair, Relation};
@@ -104,6 +104,7 @@ fn decode_bodies<'a>(
 fn build_tree<'a>(body: Option<Value<'a>>, response: &'a Response, has_head: bool) -> Value<'a> {
     let mut members = Vec::from_iter(body.map(|body| ("body".into(), body)));
     members.extend(describe_byte_order_mark(&response.headers, &response.body));
+    members.extend(describe_misplaced_declaration(&response.headers, &response.body));
     if has_head {
         members.push(("headers".into(), build_headers(Channel::Response, &response.headers)));
         members.push(("cookies".into(), build_cookies(&response.headers)));

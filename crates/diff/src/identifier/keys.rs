@@ -1,6 +1,9 @@
 //! The keys that two databases generated for the same rows.
 
+use std::sync::Arc;
+
 use foldhash::HashSet;
+use shadowtee_capture::TransactionIdentity;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Between this many and twice as many of the newest hashes are remembered, two for each key.
@@ -12,19 +15,42 @@ const GENERATION_LENGTH: usize = 1 << 17;
 pub struct KeyMap {
     generations: [HashSet<u64>; 2],
     /// Those that the control and the candidate have committed in one execution.
-    transaction_ids: [Vec<u32>; 2],
+    transaction_ids: [Arc<[TransactionIdentity]>; 2],
 }
 
 impl KeyMap {
     /// Makes each of the `control`'s transaction IDs a counterpart of each of the `candidate`'s. Each side's server has
     /// its own counter, which a service can read as `xmin` or `txid_current()`.
-    pub fn set_transaction_ids(&mut self, control: Vec<u32>, candidate: Vec<u32>) {
-        self.transaction_ids = [control, candidate];
+    pub fn set_transaction_ids(
+        &mut self,
+        control: Vec<TransactionIdentity>,
+        candidate: Vec<TransactionIdentity>,
+    ) {
+        self.transaction_ids = [control.into(), candidate.into()];
     }
 
     pub(crate) fn are_transaction_ids(&self, reference: &str, actual: &str) -> bool {
-        let mut sides = self.transaction_ids.iter().zip([reference, actual]);
-        sides.all(|(ids, text)| text.parse::<u64>().is_ok_and(|id| ids.contains(&(id as u32))))
+        self.check_transaction_ids(reference, actual) == Some(true)
+    }
+
+    pub(crate) fn is_outdated_transaction(&self, reference: &str, actual: &str) -> bool {
+        self.check_transaction_ids(reference, actual) == Some(false)
+    }
+
+    /// Returns `None` unless both are IDs of their sides' transactions. Otherwise returns false if more of the later
+    /// transactions on the tables of `reference` have overwritten a row of `actual`.
+    fn check_transaction_ids(&self, reference: &str, actual: &str) -> Option<bool> {
+        let sides = [(0, reference), (1, actual)].map(|(side, text)| {
+            let (transactions, id) =
+                (&self.transaction_ids[side], text.parse::<u64>().ok()? as u32);
+            transactions[transactions.iter().position(|it| it.id == id)?..].split_first()
+        });
+        let [Some(control), Some(candidate)] = sides else { return None };
+        let [control_count, candidate_count] = [control, candidate].map(|(own, later)| {
+            let similar = later.iter().filter(|it| it.table_hash == control.0.table_hash);
+            similar.filter(|it| !it.row_hashes.is_disjoint(&own.row_hashes)).count()
+        });
+        Some(candidate_count <= control_count)
     }
 
     pub(crate) fn insert(&mut self, reference: &str, actual: &str) {
@@ -47,5 +73,43 @@ impl KeyMap {
 
     pub(crate) fn extend(&mut self, keys: &[(String, String)]) {
         keys.iter().for_each(|(reference, actual)| self.insert(reference, actual));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each transaction has its table's hash and its row's.
+    fn create_transactions(first_id: u32, transactions: &[[u64; 2]]) -> Vec<TransactionIdentity> {
+        let create_transaction = |(id, &[table_hash, row_hash]): (u32, &[u64; 2])| {
+            TransactionIdentity { id, table_hash, row_hashes: [row_hash].into() }
+        };
+        (first_id..).zip(transactions).map(create_transaction).collect()
+    }
+
+    #[test]
+    fn a_transaction_id_has_no_counterpart_that_is_outdated() {
+        let (document, other_document, audit) = ([1, 1], [1, 2], [2, 3]);
+        let cases: [(&[_], _, &[_], _, _); 6] = [
+            (&[document, document], "11", &[document, document], "21", true),
+            (&[document, document], "10", &[document, document], "20", true),
+            (&[document, document], "11", &[document, document], "20", false),
+            (&[document, document], "11", &[document], "20", true),
+            (&[audit, document], "11", &[document, audit], "20", true),
+            (&[other_document, document], "11", &[document, other_document], "20", true),
+        ];
+        for (control, reference, candidate, actual, expected) in cases {
+            let mut keys = KeyMap::default();
+            keys.set_transaction_ids(
+                create_transactions(10, control),
+                create_transactions(20, candidate),
+            );
+            assert_eq!(
+                keys.are_transaction_ids(reference, actual),
+                expected,
+                "{candidate:?} {actual}"
+            );
+        }
     }
 }

@@ -3,6 +3,8 @@
 //! An effect belongs to a request if it names that request, or if the request is executed alone.
 //! Any other is unowned.
 
+mod call_sequence;
+
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -23,6 +25,7 @@ use shadowtee_interceptor::{
 use shadowtee_verdict::{Side, UncomparedKind};
 use tokio::sync::Notify;
 
+use self::call_sequence::CallSequence;
 use super::email::build_email_write;
 use super::messages::build_write;
 use crate::answer_delays::{AnswerDelay, ROUNDING_MARGIN, get_stall_duration};
@@ -87,6 +90,10 @@ pub(crate) struct OpenRequest {
     elapsed: Duration,
     /// The values of `elapsed` at which the delayed answers from `recordings` end.
     answer_times: Vec<Duration>,
+    /// Present if its calls' order and times are checked.
+    sequence: Option<CallSequence>,
+    /// Present if the clocks run in real time until the response.
+    running_since: Option<Instant>,
     pub effects: Vec<Effect>,
     /// The destinations of refused attempts that were not HTTP, which production does not record.
     pub refused_connections: Vec<String>,
@@ -129,6 +136,12 @@ impl OpenRequest {
         }
     }
 
+    /// Makes its calls get the marks of [`CallSequence`]. That needs virtual timers, and no other request in flight.
+    pub fn check_call_sequence(&mut self, has_running_clock: bool) {
+        self.sequence = Some(CallSequence::default());
+        self.running_since = has_running_clock.then(Instant::now);
+    }
+
     /// Records that virtual time advances by `step`.
     pub fn record_timer(&mut self, step: Duration) {
         self.elapsed += step;
@@ -142,17 +155,29 @@ impl OpenRequest {
         self.timestamp.duration_since(self.started_at)
     }
 
-    /// Returns the delay of an answer from `recordings[index]`, and remembers when it ends.
-    fn start_delay(&mut self, index: usize) -> AnswerDelay {
+    /// Returns the delay of an answer from `recordings[index]`, and remembers when it ends. Also returns the call's mark.
+    fn start_delay(&mut self, index: usize) -> (AnswerDelay, Option<&'static str>) {
         let recording = &self.recordings[index];
-        let delay = AnswerDelay::from_recording(recording);
+        let mut delay = AnswerDelay::from_recording(recording);
+        let mark = self.sequence.as_mut().and_then(|sequence| {
+            let end = self.answered_at.unwrap_or_else(Instant::now);
+            let real_time = self.running_since.map(|start| end.duration_since(start));
+            let is_running = real_time.is_some() && self.answered_at.is_none();
+            let now = self.elapsed + real_time.unwrap_or_default();
+            sequence.add_call(
+                (&self.recordings, &self.is_used),
+                index,
+                (now, is_running),
+                &mut delay,
+            )
+        });
         // A loop of retries must not keep the call window open.
         if !self.is_used[index] {
             let remainders = [Duration::ZERO, delay.body + get_stall_duration(recording)];
             let ends = remainders.map(|it| delay.head + it).into_iter().filter(|it| !it.is_zero());
             self.answer_times.extend(ends.map(|end| self.elapsed + end));
         }
-        delay
+        (delay, mark)
     }
 
     fn has_delayed_answer(&self) -> bool {
@@ -630,7 +655,8 @@ impl EffectRecorder {
         match index {
             Some(index) => {
                 owner.feature_cache.remove(index);
-                let delay = self.has_virtual_timers.then(|| owner.start_delay(index));
+                let (delay, mark) =
+                    self.has_virtual_timers.then(|| owner.start_delay(index)).unzip();
                 let responder = responder.with_virtual_delay(delay);
                 if owner.has_delayed_answer() {
                     self.delay_signal.notify_waiters();
@@ -647,6 +673,7 @@ impl EffectRecorder {
                 );
                 self.send_answer(recording, outcome, responder);
                 mark_unexpired_deadline(&mut request, recording);
+                mark.flatten().into_iter().for_each(|name| request.headers.push(name, b"true"));
             }
             None => responder.refuse(RefusalReason::NoRecording),
         }

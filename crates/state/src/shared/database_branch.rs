@@ -7,6 +7,7 @@ use shadowtee_branch::{
     Branch, BranchError, Extension, Fallback, FallbackReason, SequenceDraw, Summary, View,
 };
 use shadowtee_capture::TableSchema;
+use shadowtee_capture::TransactionIdentity;
 use shadowtee_database::{DatabaseEvent, PatchOperation, mark_transaction_ids};
 
 use super::catalog::Catalog;
@@ -130,7 +131,7 @@ impl DatabaseBranch {
                 rows.push(table.create_change(change.operation, values, has_produced));
             }
             mark_transaction_ids(&mut rows, transaction.id);
-            commits.transaction_ids.push(transaction.id);
+            commits.transaction_ids.push(TransactionIdentity::new(transaction.id, &rows));
             commits.transactions.extend(Some(rows).filter(|rows| !rows.is_empty()));
             let notifications = transaction.notifications.into_iter();
             commits.events.extend(
