@@ -18,6 +18,16 @@ with a load average near 120.
 | The power-cut test | 1,000 requests/s, without packet loss or clock steps | 3,000, and `fault-test.md` asks for all four faults | **Not run**, since it needs separate machines |
 | `wait_until` of `harness/cluster.py` | 120 s instead of 30 s | Unchanged | Its callers wait for a server, a capture or a replica to set up their triggers. None bounds a replay. |
 
+A second reading found five more.
+
+| ID | How it had been weakened | Now |
+|---|---|---|
+| T13 | A wrong Kafka message could match if the report listed the sink as untested | `stores/kafka_unknown_partition_matches.py` is the original, and an expected failure for RELAY-7. The report has its own script. |
+| T14 | The route that sends `1000.0` for `1000` was removed | `comparison/float_for_integer_matches.py` has it, as an expected failure for MUTANT-3 |
+| T15 | The first 20 wrong codes could match | `comparison/first_predictable_token_matches.py` allows no match in 100, and is an expected failure for MUTANT-16 |
+| T16 | A request with 10,000 calls could lack a verdict | `replay/request_with_10000_calls_matches.py` has the `request_timeout` of 5 minutes, and must match |
+| T17 | The candidate's connections had no upper bound | At most twice the control's |
+
 Three tests were weak from the start.
 
 | ID | Was | Now |

@@ -18,4 +18,4 @@ clients list topics as they connect, or only consume.
 **Limit.** Without both, no run decides it. A service that lists all topics and publishes only if `orders` is among them sends the sink the same bytes as one that lists them and never publishes, and
 the sink cannot guess the name. A named partition could be found by offering 255, which hides a wrong order, as above. The report therefore lists such a sink under Untested.
 
-**Test.** `stores/kafka_unlisted_topic_matches.py`, and `stores/kafka_unknown_partition_matches.py` for the limit.
+**Test.** `stores/kafka_unlisted_topic_matches.py`, `stores/kafka_unknown_partition_is_untested.py`, and `stores/kafka_unknown_partition_matches.py` as an expected failure for the limit.

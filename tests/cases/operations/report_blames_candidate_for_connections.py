@@ -44,8 +44,10 @@ def check_counts(cluster: DatabaseCluster) -> tuple[bool, str]:
     # Each side connects for each request, and a few times to repeat one.
     minimums = {"candidate": 30, "control": 30} if IS_CONTROL else {"both": 60}
     return (
-        counts.keys() == minimums.keys() and all(counts[side] >= minimums[side] for side in counts),
-        f"expected: at least {minimums}; actual: {counts}",
+        counts.keys() == minimums.keys()
+        and all(counts[side] >= minimums[side] for side in counts)
+        and counts.get("candidate", 0) <= 2 * counts.get("control", 0),
+        f"expected: at least {minimums}, and at most twice the control's for the candidate; actual: {counts}",
     )
 
 
