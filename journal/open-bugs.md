@@ -20,15 +20,15 @@ An empty cell means that no test shows what is open. Most causes were read from 
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| ENGINE-3, in part | A job that stops in the candidate passes the gate if fewer than three later executions have work for it. Fewer absences cannot be told from another phase ([the design](stopped-jobs.md)). |  |
+| ENGINE-3, in part | A job that stops in the candidate passes the gate if fewer than three later executions have work for it. Fewer absences cannot be told from another phase ([the design](stopped-jobs.md)). | `engine/job_that_stops_near_end_passes_gate.py` |
 | ENGINE-10, in part | A random value in place of a stored one can match after 1,024 draws if it goes only to Redis, Kafka or a masked column, where production has no counterpart. | `a_random_value_in_place_of_a_stored_one_that_production_does_not_show_is_no_match` |
 | ENGINE-11, in part | A wrong choice that only one execution has can match if the control chooses at random for other requests, and its value is not in the request. | `another_choice_than_the_stored_one_in_one_round_is_no_match` |
-| RECHECK-2, in part | A wrong value on a random path can pass if that path occurs in under about 0.5% of the requests, or if the value is random too. It needs three equal samples of each side in 768 executions ([the design](evidence.md#values-on-a-rare-path)). |  |
-| ENGINE-13, in part | With several partitions, a new Redis cache that serves another session's value is `state` if the key is older than 15 s, or if the control uses a provider or Redis. The gate allows 10% of those. |  |
+| RECHECK-2, in part | A wrong value on a random path can pass if that path occurs in under about 0.5% of the requests, or if the value is random too. It needs three equal samples of each side in 768 executions ([the design](evidence.md#values-on-a-rare-path)). | `engine/wrong_random_value_on_rare_path_passes_gate.py` |
+| ENGINE-13, in part | With several partitions, a new Redis cache that serves another session's value is `state` if the key is older than 15 s, or if the control uses a provider or Redis. The gate allows 10% of those. | `stores/wrong_shared_cache_beside_call_is_inconclusive.py` |
 | OPERATOR-3, in part | A table that is created and filled under the name of a dropped one, and renamed before the follower sees it, lacks those rows. The changes of that name are skipped. Read from the code. |  |
-| ADOPT-6, in part | A wrong value inside a random number, or a random value of under 8 bytes, is not read back. Nor is one in a session's rows before its newest 1,024 with own values. `find_own_column` (`own_rows.rs`) and `MAX_ROW_COUNT` (`own_identifiers.rs`). |  |
-| SQL-13, in part | Rows that are inserted in the wrong order match if their key is `GENERATED ALWAYS`, if the read also returns newer rows, or if only a write depends on the order. `try_key_order` (`request/own_values.rs`) gives only reads unused keys in each side's order. |  |
-| ADOPT-1, in part | A value that follows from a session's random cookie or Redis key is checked only for its format. Its first requests can be inconclusive. `find_drawn_fields` (`request/own_values.rs`) learns it only once the sides differ. |  |
+| ADOPT-6, in part | A wrong value inside a random number, or a random value of under 8 bytes, is not read back. Nor is one in a session's rows before its newest 1,024 with own values. `find_own_column` (`own_rows.rs`) and `MAX_ROW_COUNT` (`own_identifiers.rs`). | `adoption/wrong_value_in_random_number_matches.py` |
+| SQL-13, in part | Rows that are inserted in the wrong order match if their key is `GENERATED ALWAYS`, if the read also returns newer rows, or if only a write depends on the order. `try_key_order` (`request/own_values.rs`) gives only reads unused keys in each side's order. | `sql/write_after_reversed_inserts_matches.py` |
+| ADOPT-1, in part | A value that follows from a session's random cookie or Redis key is checked only for its format. Its first requests can be inconclusive. `find_drawn_fields` (`request/own_values.rs`) learns it only once the sides differ. | `adoption/wrong_digest_of_random_cookie_matches.py` |
 | FAULT-18, in part | If a session moves to another worker between two equal, overlapping inserts, both can take one commit. The session then reads production's value in one row. Claims are not stored (`replay/src/engine/search/claims.rs`). |  |
 | LOAD-2, in part | Above about 550 transactions/s, a partition's first writes that took over 14 s get `state`. One that took over 5 minutes always does. States are kept for `request_timeout` only up to 8,192 transactions. |  |
 | LOAD-7, in part | A rare path can run on a state that has its own first commit, if that only deletes rows or changes their indexed values, shares no rare value with the request, and does so in a busy table. A regression in that write then matches. That doubt has a backoff (`replay/src/engine/search/doubts.rs`). |  |
@@ -39,16 +39,16 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | LIMIT-1 | A candidate's stale cache in memory can match if the request that would have filled it belongs to another partition. Each partition has its own processes. | `replay/cache_of_other_partition_matches.py` |
 | PROTOCOL-14, in part | After a jump, two timers of one event loop that are less than an eighth of their delay apart can fire together. That can hide a difference, or cause one. A window with over 32 steps jumps, and its verdict is not always repeated in an exact one. |  |
 | PROTOCOL-1, in part | A scheduler on the wall clock is awaited only if it polls a table on a shared branch. Its job then sees a time that is 5 s later for each closely preceding write. Only branches report the tables that a poller reads, and each extended window advances the wall clock. |  |
-| PROTOCOL-8, in part | A consumer can miss the first entry of a Redis stream that does not exist yet in the request's state. That entry's ID comes from the clock, which can have gone back. |  |
+| PROTOCOL-8, in part | A consumer can miss the first entry of a Redis stream that does not exist yet in the request's state. That entry's ID comes from the clock, which can have gone back. | `protocols/consumer_misses_first_stream_entry.py` |
 | ENGINE-5, in part | A time may be wrong by `clock_tolerance`, 60 s by default, in the effects of a job or a start, and in a round in real time. A job's time can come from its previous run, which no virtual duration bounds. | `a_time_in_the_row_of_a_job_is_exact` |
-| LIMIT-2 | A race in work after the response is not found. That work overlaps the next request in the serial orders too. |  |
+| LIMIT-2 | A race in work after the response is not found. That work overlaps the next request in the serial orders too. | `concurrency/race_after_response_passes_gate.py` |
 | LIMIT-3 | An execution lacks the Redis writes of an earlier request that is still queued behind its own session. Inferred: keys are shared in the order of execution. |  |
 | CLOCKED-9, in part | A rare wrong value in an added column can match if only a range, a join or a sum selects its row, and either 1,024 newer shared rows precede that read, or no sampled request of the route has read such a row yet. |  |
 | BOUND-2, in part | A wrong value in an added column can match while the partition that has the table's first shared row is stalled. A table counts as shared only from its first imported row on, so no wait begins. |  |
-| TIMELINE-1, in part | Exact and whole windows (`replay/src/engine/timeline.rs`) move the monotonic clock ahead of the captures and empty a short-lived cache, so a regression that needs one shows only between them. `shadowtee test` and `shadowtee replay` use only exact windows. |  |
+| TIMELINE-1, in part | Exact and whole windows (`replay/src/engine/timeline.rs`) move the monotonic clock ahead of the captures and empty a short-lived cache, so a regression that needs one shows only between them. `shadowtee test` and `shadowtee replay` use only exact windows. | `replay/cache_after_exact_window_matches.py` |
 | RECHECK-12 | A write that the candidate delays past the session's next write overwrites that one, but the session's reads match. Inferred: an equal write ends the row's differences, also one that is dated later. | `background/delayed_write_overwrites_later_one.py` |
-| CLIENT-2, in part | A write that the candidate moves behind its response is noticed only by its session's reads, with a change log, and not after that session has moved. A late write that it delays further matches. Only a write that the control makes before its response is hidden for the delay (`replay/src/engine/differences/delays.rs`). |  |
-| TIMELINE-6, in part | If another writer updates a row during a request's provider call, a candidate that ignores the update can match. That needs an update that differs from the control's only in a time, in the digits of a text or in a masked value, before the route has reproduced one there. Another time zone or a masked input looks the same (`replay/src/engine/commits/contradictions.rs`). |  |
+| CLIENT-2, in part | A write that the candidate moves behind its response is noticed only by its session's reads, with a change log, and not after that session has moved. A late write that it delays further matches. Only a write that the control makes before its response is hidden for the delay (`replay/src/engine/differences/delays.rs`). | `background/further_delayed_write_matches.py` |
+| TIMELINE-6, in part | If another writer updates a row during a request's provider call, a candidate that ignores the update can match. That needs an update that differs from the control's only in a time, in the digits of a text or in a masked value, before the route has reproduced one there. Another time zone or a masked input looks the same (`replay/src/engine/commits/contradictions.rs`). | `replay/other_writers_time_confirms_first_request.py` |
 | TIMELINE-7, in part | A wrong conditional write after a timer can run on a later request's rows, and change nothing. It is missed if a poller uses the same statement. `list_other_statements` (`replay/src/engine/pollers.rs`) knows a statement only by its text. |  |
 | TIMELINE-10, in part | A known job's values after a run's last request are not compared if its previous run already had other values on each side. Their phases can have divided the work in other ways (`replay/src/engine/pool/drain.rs`). |  |
 | TIMELINE-9, in part | In the short accuracy test, every same-route pair of `DELETE /selections/{selection}`, and once of `POST /carts/{cart_id}/lines`, was skipped. The cause is unknown; a guess is two guest sessions' patches of one row. A skipped route is listed as untested, and fails the gate only if no route that changes rows was checked. Both requests get one session's Redis keys, and sessions in memory are not rebuilt. |  |
@@ -58,8 +58,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | GROUP-2 = TOKEN-7, in part | A cleared boolean inside JSON or a Redis value is found only by its name. A whole column is set to `true` only for a route's first three requests that read its table. | `database/cleared_boolean_in_json_passes_gate.py` |
 | SOURCE-4, in part | Without `primary_url`, a copy from a cascaded standby whose upstream lags has the current time. [No fix is possible](limits-of-following.md). | `database/lagging_upstream_gives_current_generation.py` |
 | M6 | A tokenized input cannot select its real branch, so a regression there matches. A search by a tokenized prefix is `state`, not `masking`. The sign-off lists untested inputs, and needs no acknowledgement, since the demo's own version would then fail against itself. | `comparison/masked_order_and_prefix.py` |
-| RELAY-6, in part | Calls below 10 ms and two-way streams get no delay, so a timeout that is too short for them matches. |  |
-| AUDIT-6, in part | After a change that the migrated schema refuses, as for a rename or a `CHECK`, the requests that use its table run on the snapshot, and all requests if the migration adds a trigger. A regression in a read that needs production's later rows can then match, as it can without a change log, where other sessions' inserts, counters and times are not shared. |  |
+| RELAY-6, in part | Calls below 10 ms and two-way streams get no delay, so a timeout that is too short for them matches. | `connectors/short_timeout_of_fast_call_matches.py` |
+| AUDIT-6, in part | After a change that the migrated schema refuses, as for a rename or a `CHECK`, the requests that use its table run on the snapshot, and all requests if the migration adds a trigger. A regression in a read that needs production's later rows can then match, as it can without a change log, where other sessions' inserts, counters and times are not shared. | `replay/wrong_read_of_refused_row_matches.py` |
 | RACE-1, in part | The race check samples pairs in one partition. On a route with under 243 pairs, a race without a timer, call, statement or Redis write in its window must occur in a fifth of simultaneous overlaps. |  |
 | M10, in part | A choice that is fixed for less than about a fifth of the requests can be missed. That share is estimated from the threshold, not measured. Requests before a finding stay matches. | `comparison/choice_fixed_for_few_requests_matches.py` |
 | VALUE-2, MUTANT-16, in part | A code from too few values without a constant first or last character shows only after 22 repeats. With one, its first requests can match. | `comparison/code_from_few_values_matches.py` |
@@ -77,8 +77,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ROUTE-6, in part | A password hash is verified only for bcrypt, Argon2, Django's and Werkzeug's formats, without a pepper, and if the policy redacts the password. | `verdicts/hash_of_wrong_password_in_other_format_matches.py` |
 | M15, VALUE-4, in part | Not compared: the number of context-free calls and of reads from a stub, such a read without `baggage` after a timer or at a start, and a signature other than AWS's over a random value. A replica that is [listed in `addresses`](bugs/m15-replica-in-addresses.md) accepts writes. | `a_replica_that_is_listed_in_addresses_refuses_writes` |
 | ROUTE-2, in part | The worker can verify only tokens whose key is a value of `environment`. A change between asymmetric keys, or keys in code or files, matches. | `a_change_between_two_unknown_signing_keys_is_a_mismatch` |
-| REFUSAL-1, in part | A request that waits for a timer before it responds can match despite a refused connection, if a job tries the same destination. The gate still fails. A refusal after the first timer counts as a late effect. |  |
-| EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too. |  |
+| REFUSAL-1, in part | A request that waits for a timer before it responds can match despite a refused connection, if a job tries the same destination. The gate still fails. A refusal after the first timer counts as a late effect. | `background/refusal_after_timer_matches.py` |
+| EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too. | `connectors/stream_message_after_common_silence_matches.py` |
 | TRIAL-4, in part | The gate has no limit for latency that is only waiting. Statements are not counted on a private database, or after a timer that follows the response. An increase behind a response cache is not confirmed. | `verdicts/waiting_candidate_passes_gate.py` |
 | TIMERS-6, in part | A 5xx status is cleared in a request that followed a reset of the clock if the reset causes the same status and body, even if it has a second cause. |  |
 | RETEST-8 | A response with the ID of another of the request's own transactions matches, as an outdated `xmin` does. | `comparison/outdated_row_version_matches.py` |
@@ -89,7 +89,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | OPERATOR-9, in part | After a restore of both the controller and the log, the backup's policy is used if no agent with a cache reports within 2 s. Run `apply` right after the restore. [No fix is possible](limits-of-following.md). |  |
-| MAINT-3, in part | A restored controller takes the kill switch from the log or an agent. It is undone if the log is restored too, and every agent has lost its process and cache. [No fix is possible](limits-of-following.md). |  |
+| MAINT-3, in part | A restored controller takes the kill switch from the log or an agent. It is undone if the log is restored too, and every agent has lost its process and cache. [No fix is possible](limits-of-following.md). | `operations/full_restore_undoes_kill_switch.py` |
 | UPKEEP-6, in part | A lost generation that an earlier release created, or that only the log still has, has no ID for `snapshot remove`, and expires with its captures. |  |
 | S1, in part | Without `known_keys` or `strict_keys`, a key is stored if it is an English word, has 3 letters, or contains a common word. | `a_key_that_is_a_name_and_an_english_word_is_tokenized_without_known_keys` |
 | SECRET-2, in part | With such a policy, a postcode such as `90210` is stored as a key, unless its object is named after postcodes. | `a_numeric_postcode_is_tokenized_as_a_key_of_any_object` |
@@ -104,7 +104,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | S8, in part | Certificates never expire, and are revoked only by replacing the authority. The chart's workers are `Unconfined` by default. | `a_certificate_expires` |
 | CONNECT-25, in part | With a `sample_ratio` between 0 and 1, the calls of a request without the session cookie precede the cookie that decides, so they are saved. | `a_request_that_creates_an_unsampled_session_has_no_calls_copied` |
 | REVIEW-6, in part | So are those of a request whose offer of h2c, TLS or HTTP is then accepted. | `a_request_whose_offer_of_tls_is_accepted_has_no_calls_copied` |
-| PUBLIC-4, in part | A card number is stored in a field whose sampled IDs have 14 to 16 digits and start with 0 or 2 to 6, if its decision is kept. One in ten IDs with a card's prefix also has its checksum. |  |
+| PUBLIC-4, in part | A card number is stored in a field whose sampled IDs have 14 to 16 digits and start with 0 or 2 to 6, if its decision is kept. One in ten IDs with a card's prefix also has its checksum. | `public/drafted_id_type_keeps_card.py` |
 | PUBLIC-9, in part | A typed field admits a name of two common words in lower case, such as `bill long`. It cannot be told from a label. | `public/typed_field_keeps_lowercase_name.py` |
 | PUBLIC-12, in part | A verdict can show a secret from a mount, or a value of `environment` with under 8 characters, or under 4 if its variable is named like a secret. Nothing marks those as secrets. | `public/short_or_mounted_secret_in_verdict.py` |
 | ADOPT-9, in part | A draft keeps the slugs of a table that looks like a catalog, if all sampled names are dictionary words. They are listed in a decision. Such a table cannot be told from a catalog. | `adoption/draft_keeps_slugs_of_dictionary_names.py` |
@@ -128,7 +128,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | FLEET-7 | One of 300 gateways had 5,538 user errors in [the fleet's burst](where-time-goes-fleet.md#failed-checks). Its host had no idle time. No run without mirroring shows whether the tee or the agent caused them. |  |
 | E4 | Single rounds with the Envoy module added over 1 ms. The cause is unknown. |  |
 | GATEWAY-3, in part | A sandbox can lock `/dev/null` and five other device files of its host. They are the host's inodes. [No fix is possible](limits-of-following.md). |  |
-| GATEWAY-8, in part | The proxy closes an HTTP/2 connection after 100 empty DATA frames that end no stream. h2 has that limit, and no option for it. Read from the code. |  |
+| GATEWAY-8, in part | The proxy closes an HTTP/2 connection after 100 empty DATA frames that end no stream. h2 has that limit, and no option for it. Read from the code. | `gateway/empty_data_frames_close_connection.py` |
 | PAGES-2 | On a host without an idle core, the packaged unit's `CPUWeight=idle` delays `apply --disable`. The local kill switch is not delayed. The weight applies to the agent's control thread too, and without it the agent competes with the gateway. |  |
 
 ## Order, and a session's own writes
@@ -139,15 +139,15 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | DEFERRED-1 | If another session's late row changes what an `INSERT` writes to an added column, the session's requests that ran meanwhile have seen the first execution's values. That route's writes wait from then on. The session continues before its verdict's check of shared rows, and its later requests are not executed again ([the design](waits.md)). |  |
 | PROMISE-1, in part | Two partitions' updates of one added column can lose one of them, if the new value depends on the old one and is no integer counter. Later reads are then false mismatches. Read from the code: `check_further_rows` cannot replace an update's difference. |  |
 | LOAD-8, in part | A session with a request whose compressed differences exceed 32 MiB is `state` after it has moved. Such differences are not logged. | `the_limit_applies_to_the_compressed_size_and_spares_the_shared_differences` shows the limit |
-| LIMIT-7, in part | A session is `state` after a patch of 128 MiB, a large object above 16 MiB, or a `TRUNCATE` of more than 16 MiB of rows that the change log does not have for both sides. Without a change log, nothing bounds the memory of all sessions' patches together. |  |
+| LIMIT-7, in part | A session is `state` after a patch of 128 MiB, a large object above 16 MiB, or a `TRUNCATE` of more than 16 MiB of rows that the change log does not have for both sides. Without a change log, nothing bounds the memory of all sessions' patches together. | `sql/session_with_large_object_is_inconclusive.py` |
 | LIMIT-9 | An intact session that begins within `idle_timeout` after a purged range is dropped as `overlay_lost`. Nothing shows that it had no earlier request. |  |
-| SQL-18, in part | In an `SQL_ASCII` database, a session's patch has escaped text in place of bytes that are not UTF-8. The worker escapes the bytes that a branch reports. |  |
+| SQL-18, in part | In an `SQL_ASCII` database, a session's patch has escaped text in place of bytes that are not UTF-8. The worker escapes the bytes that a branch reports. | `sql/latin1_patch_has_escaped_text.py` |
 | REPEAT-1, in part | Once a repeated session has needed the rows of its requests older than 15 s, because the service remembers their keys, the partition's repeated sessions have an append to a text twice, and a row that only the candidate inserts. `undo_writes_of_production` (`replay/src/engine/request/references.rs`) takes back only inserts and numbers. |  |
 | LOGEND-1, RECHECK-6, in part | A row that a session inserts after the change log has ended is looked up by its values after the logged updates. If several such rows with equal foreign keys have had updates without a difference, none fits, and the rest of the session is `state`. |  |
-| HISTORY-11, HISTORY-12, in part | A Redis key is logged only if the sides differ in it and it has at most 256 KiB (`replay/src/engine/keys/differences.rs`). A larger one is lost at a move to a newer generation. An equal one that a repetition derives from doubled rows is `state`. |  |
+| HISTORY-11, HISTORY-12, in part | A Redis key is logged only if the sides differ in it and it has at most 256 KiB (`replay/src/engine/keys/differences.rs`). A larger one is lost at a move to a newer generation. An equal one that a repetition derives from doubled rows is `state`. | `faults/moved_session_loses_large_redis_value.py` |
 | MOVE-3 | The updates that sessions share without a change log are not logged, so both sides lack them after a failover. With a migration or a rule, an engine whose change log has ended, or that has none, reads all commits since then before its first request. |  |
 | B3 | Timestamps of two hosts are ordered only within their clock errors, which grow under overload. | `requests_of_two_hosts_are_ordered_despite_asymmetric_delays` |
-| B4, in part | A session with a rotated cookie has a gap after a sole gateway's restart, after more than 8 rotations behind several gateways, and if its login was not copied (`sample_ratio` below 1 samples each cookie separately). The UI's session page and `capture export --session` show one cookie's requests. |  |
+| B4, in part | A session with a rotated cookie has a gap after a sole gateway's restart, after more than 8 rotations behind several gateways, and if its login was not copied (`sample_ratio` below 1 samples each cookie separately). The UI's session page and `capture export --session` show one cookie's requests. | `connectors/gateway_restart_breaks_rotated_session.py` |
 
 ## A correct candidate can fail the gate
 
@@ -157,30 +157,30 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ONBOARD-5, in part | Once production has applied the candidate's migration, the candidate reads tokens in each new column that the policy has no rule for, and can be blamed for them. Add those rules before the run. Nothing tells which columns only the candidate has read. | `runbook/applied_migration_fails_correct_candidate.py` |
 | ENGINE-4, in part | A path that production's own version takes at random fails the gate if the control takes it neither in the run nor in 512 further executions, or by chance. |  |
 | SQL-3, in part | The rows of an added trigger can appear twice for a write that was made while the change log had stopped. |  |
-| SQL-15, in part | In a private database, an added default or trigger sees the sandbox's clock for production's changes, and not the time of their commit. |  |
+| SQL-15, in part | In a private database, an added default or trigger sees the sandbox's clock for production's changes, and not the time of their commit. | `sql/added_default_in_private_database_has_wrong_time.py` |
 | SQL-20, in part | Two partitions can draw the same value for shared rows if one request draws more than 256 from a sequence, or if their slot ranges differ much in size. |  |
 | SQL-8, in part | In a table without a primary key, the former version of a row with a value in an added column returns after a writer that is not replayed has changed it. | `sql/keyless_patched_row_is_inserted_again.py` |
 | FAULT-10, in part | If a migration draws random values that are neither UUIDs nor generated keys, a session's patch refers to other values after a restart or on another worker. `find_migrated_values` (`replay/src/engine/request/references.rs`) looks up only those types. |  |
 | FAULT-9, in part | A request that is repeated more than 15 s later sees an update that only the candidate made in it. Older differences are folded, and only its inserts are left out. |  |
 | HISTORY-23, in part | The candidate's memory keeps a write that failed in production. Only that session's reads are excused, so another session's is a mismatch. Read from the code (`check_remembered_write`). |  |
-| FAULT-14, in part | A read of an added table can be a mismatch if the copy of another session's write was dropped. |  |
+| FAULT-14, in part | A read of an added table can be a mismatch if the copy of another session's write was dropped. | `faults/dropped_copy_of_other_session_blames_candidate.py` |
 | SQL-17, in part | A PL/pgSQL assignment of `CURRENT_TIMESTAMP` that directly follows a procedure's `COMMIT` gets the real time. | `sql/current_timestamp_after_commit_is_real.py` |
 | SQL-12, in part | The error of a transaction that an earlier execution left open can stay in a service's memory, as in a circuit breaker. It causes no restart, since a service can have one in each request. |  |
-| PROTOCOL-7, in part | A difference that is caused by a wall clock that goes back or stands still is blamed, unless it is a 5xx status or a tie among one table's rows. Only those two are repeated on a forward-only or running clock. |  |
+| PROTOCOL-7, in part | A difference that is caused by a wall clock that goes back or stands still is blamed, unless it is a 5xx status or a tie among one table's rows. Only those two are repeated on a forward-only or running clock. | `protocols/frozen_clock_fails_correct_candidate.py` |
 | LIMIT-5 | `GETDEL` or `GETEX` in place of a deletion or renewal that depends on a read is a mismatch. A command that finds nothing is a write, and the conditional one is never sent. [A fix was undone](bugs/retest-3-placeholder-hides-condition.md). | `stores/conditional_redis_write_is_mismatch.py` |
-| HISTORY-20, in part | After a session's write or its call was dropped, the candidate's read of a table that the control does not read is `not_reproduced`. |  |
-| LIMIT-6, in part | A stored or sent duration that a new lock lengthens by less than 10 ms is reported as a race. A count can change by as much. |  |
+| HISTORY-20, in part | After a session's write or its call was dropped, the candidate's read of a table that the control does not read is `not_reproduced`. | `faults/read_after_dropped_write_fails_gate.py` |
+| LIMIT-6, in part | A stored or sent duration that a new lock lengthens by less than 10 ms is reported as a race. A count can change by as much. | `concurrency/slightly_lengthened_duration_is_race.py` |
 | REVIEW-13 | A value in the candidate's memory that another session's request invalidates made 48 of 50 reads `not_reproduced`. Overlapping requests commit in another order than they respond, and the search for a state fills the caches of spare pairs ([the clock](capture-clock.md#order)). | `concurrency/added_cache_fails_gate_under_concurrency.py` |
 | CORE-1 | Without a change log, a candidate that skips an insert because its process remembers another session's row fails on that session's branch. All 30 requests were `not_reproduced`. The script passed with the two-stage engine. | `replay/other_sessions_cache_is_mismatch.py` |
-| TIMELINE-8, in part | A sum of an added column can be a mismatch if a row was evicted (above 32,768 rows), or if its writer was not copied and precedes the retained states. |  |
-| PATCH-1, in part | A request that uses the table of a refused change runs on the snapshot, so its reads of other sessions' later inserts get no conclusive verdict. A required column is still refused if it has a domain, or is a date or UUID that never had a default. |  |
+| TIMELINE-8, in part | A sum of an added column can be a mismatch if a row was evicted (above 32,768 rows), or if its writer was not copied and precedes the retained states. | `replay/sum_over_old_uncopied_writer_is_mismatch.py` |
+| PATCH-1, in part | A request that uses the table of a refused change runs on the snapshot, so its reads of other sessions' later inserts get no conclusive verdict. A required column is still refused if it has a domain, or is a date or UUID that never had a default. | `replay/required_date_column_stops_following.py` |
 | CLOCKED-5, in part | A read can lack its route's first late write if production made that sooner than the serving pair's timer fires. That showed in 1 of 7 runs that tried to cause it, as one `not_reproduced` read, so it has no script ([the clock](capture-clock.md#late-writes-in-a-sessions-patch)). |  |
 | SAMPLE-1, in part | A list of random rows is `not_reproduced` if both sides draw the same rows in another order, as in 1 of 720 simulated requests. |  |
 | REVIEW-14, in part | A duration that covers only a part of the sides' difference in speed, or that is constant and changes by less than 10 ms, needs a `generated` rule. | `comparison/partial_duration_is_mismatch.py` |
-| ISSUER-4, RESTORE-4, in part | Calls to a stub that the candidate batches or samples are a mismatch unless the stub has `telemetry = true`, which their scripts now set. |  |
+| ISSUER-4, RESTORE-4, in part | Calls to a stub that the candidate batches or samples are a mismatch unless the stub has `telemetry = true`, which their scripts now set. | `connectors/batched_calls_to_stub_mismatch.py` |
 | APPS-1, in part | Celery's heartbeat no longer stalls a run. But it, or another periodic write of the worker, can land in a request on one side or with another load average. That made 2 of 368 pretix requests `not_reproduced`, which fails its own gate. The [fix of TOKEN-2](bugs/token-2-job-during-request.md) may cover it, but pretix was not run again. |  |
-| REDIS-1, in part | A value that only the candidate caches in Redis is a mismatch if another session's request has invalidated it and was not copied. |  |
-| RECHECK-11, in part | A candidate that starts to buffer the answers of a two-way gRPC stream is a mismatch, even if no client waited for them. A capture shows order, not cause. |  |
+| REDIS-1, in part | A value that only the candidate caches in Redis is a mismatch if another session's request has invalidated it and was not copied. | `stores/uncopied_invalidation_is_mismatch.py` |
+| RECHECK-11, in part | A candidate that starts to buffer the answers of a two-way gRPC stream is a mismatch, even if no client waited for them. A capture shows order, not cause. | `stores/buffered_grpc_answers_mismatch.py` |
 | RECHECK-13, in part | A random delay of under about 2% of the writes can be blamed until the control has had one too. It cannot be told from a delay that needs the serving process's memory. |  |
 | XID-1, in part | `xmin` in a response differs between the sides if the change log or a patch wrote the row, and so does any transaction ID on a private database. Add an `ignore` rule. | `database/transaction_id_of_logged_row_is_blamed.py` |
 | F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. It did not reproduce: a response with 4,096 such choices was inconclusive in three runs. With 16,384, one run did not finish in 240 s. |  |
@@ -192,25 +192,25 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | B7 | Without a change log, nothing supplies a dropped copy's rows, so the rest of its session is `session_gap`. | `replay/known_b7_h1_session_gaps.py` |
 | B5, in part | A masked session token has another hash, which is repaired only if the login is among the session's captures. No masking action covers digests. | `verdicts/hashed_token_of_earlier_login_is_inconclusive.py` |
 | B12 | No state reproduces a request with another's commit between its transactions. File times stay real. | `verdicts/commit_between_transactions_is_inconclusive.py` |
-| HISTORY-19, in part | A candidate that starts to read a Redis key gets `state` while the snapshot's value of that key is outdated. |  |
+| HISTORY-19, in part | A candidate that starts to read a Redis key gets `state` while the snapshot's value of that key is outdated. | `stores/read_of_outdated_redis_key_is_inconclusive.py` |
 | POLL-1 | An executor has one request in flight, so a long poll that only another request can end, through the process's memory, is `control_failed`. | `long_polls_that_only_another_request_ends_match` |
 | ENGINE-1, in part | A transaction that only the candidate leaves open fails the gate, but its request is `unverified_rows` instead of a mismatch. Inferred: uncommitted rows are not read. | `engine/missing_rollback_is_inconclusive.py` |
 | SPLIT-1, in part | With a random choice between two providers, a route's first request is inconclusive if the control takes the other path in all of its 8 rounds. |  |
 | DRAFT-2 | An HTML page that mixes kept values with tokens is `masking` under a draft, as is pretix's shop page. The trial of `setup` cannot repair a request that is not repeatable, and is skipped above 1 GiB. |  |
 | WIRE-4, in part | A context-free recording is not found by its route if an earlier release saved it, or if the search of tiered objects takes over 5 s. |  |
-| B10, in part | Bytes that are not UTF-8 in the text of an `SQL_ASCII` schema fail the snapshot. |  |
+| B10, in part | Bytes that are not UTF-8 in the text of an `SQL_ASCII` schema fail the snapshot. | `database/latin1_schema_fails_snapshot.py` |
 | B9 | A user's disconnect and Envoy's internal redirect are dropped as `aborted`. Envoy's `response_headers_to_add` count as the service's. | `a_field_that_the_route_adds_to_the_response_is_not_copied` |
 | B11, in part | Without the type `id`, which drafts write only for sampled identifiers of 14 to 16 digits and the columns that join them, IDs that are taken for cards can collide. Tokens of checksums, and of packed Protocol Buffers fields without descriptors, can be invalid. | `identifiers_that_are_taken_for_cards_stay_distinct` |
 | LEAK-16, in part | Without the type `phone`, which drafts write only if the sample has a number in both spellings, and for the fields that join it, landlines outside 15 countries and numbers of 7 digits have another token without their `+`. | `a_landline_number_has_one_token_with_and_without_its_plus` |
 | RELAY-11, in part | A placeholder for a secret in a call's query, body or an unknown header gives `masking`. A name such as `key` does not tell a secret from data. | `a_placeholder_for_a_secret_in_the_query_of_a_call_matches` |
-| ENDURANCE-2, in part | Dropping partitions with over 100,000 rows, or replacing a view, a function or a policy, ends the change log until the next generation. Renames, rewrites, other column types and the truncation of one partition reload that server. The follower cannot add a check whose expression has several lines in the dump to an existing table. |  |
+| ENDURANCE-2, in part | Dropping partitions with over 100,000 rows, or replacing a view, a function or a policy, ends the change log until the next generation. Renames, rewrites, other column types and the truncation of one partition reload that server. The follower cannot add a check whose expression has several lines in the dump to an existing table. | `database/replaced_view_ends_change_log.py` |
 | SQL-7 = ENGINE-18, in part | A request whose rows tie only on the frozen clock of the database or the service is `clock`, and no match. The running clock only shows that the difference needs the frozen one. | `sql/tie_on_frozen_clock_is_inconclusive.py` |
 | ONBOARD-13, in part | Unedited drafts of Directus and Wagtail leave needed decisions masked, such as `item` and `parent`, and those requests are inconclusive. `item` also holds the IDs of share links. |  |
 | RETEST-24 | A draft takes an object with six or more optional fields outside the dictionary for a map, and tokenizes its keys. Production's own version was then `state` in 14 of 14 requests. It is the cost of the [fix of ONBOARD-9](bugs/onboard-9-repeated-names-as-keys.md), in `list_data_keys` (`audit/src/suggest/keys.rs`). |  |
 | PUBLIC-13, in part | A draft tokenizes the whole last segment of `/items/7;jsessionid=ID`, so that request gets no verdict. A segment has only one parameter. | `public/draft_tokenizes_id_with_jsessionid.py` |
 | RECOVERY-1, unverified | After three kills of the worker, 344 of 844 verdicts of django-oscar were inconclusive, and that run has not been repeated. One cause of such verdicts is [fixed](bugs/recovery-1-measurement-not-due.md), and the promise check has not confirmed that it was the only one. |  |
 | ORDERS-2 | In one run of the `orders` benchmark, 42 of 965 reads of a wrong added column were `not_reproduced` instead of mismatches. Not diagnosed. Each reproduced production on its first state, and three earlier runs had none. |  |
-| PAGES-5, in part | A Connect call over `GET` does not replay if its message is compressed in the URL. The message is tokenized as text, since the masker compresses nothing again. |  |
+| PAGES-5, in part | A Connect call over `GET` does not replay if its message is compressed in the URL. The message is tokenized as text, since the masker compresses nothing again. | `connectors/compressed_connect_query_is_inconclusive.py` |
 | TIMEOUT-1 | A request that needs about `request_timeout` of real time is `control_failed`, even if it took production as long. Raise that setting. Production's latency extends only the virtual timeout. | `replay/request_with_10000_calls_has_no_verdict.py` |
 
 ## Overload and availability
@@ -220,9 +220,9 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | LOAD-4, in part | A Redis queue that another service consumes grows in the shadow, and each write reads and restores the whole key. Memory is bounded, but only 28,401 of 60,000 requests were compared before `max_lag` ([the measurements](memory-bounds.md)). |  |
 | BOUND-5 | Responses with thousands of differently named random fields stall their partition for minutes. A round's deviations are lists that are searched for each field ([an attempt](bugs/bound-5-many-random-fields.md)). | `load/many_random_fields_stall_partition.py` |
 | LOAD-6, in part | One row with 4,000 updates/s of an indexed column slows replay to about a tenth of real time. Inferred: each update's check for uniqueness visits all retained versions ([the design](hot-rows.md)). | `load/hot_indexed_row_stalls_live_run.py` |
-| LIMIT-11, in part | A stalled change log, as while shard 0 is down, stops verdicts for `max_lag`, 10 minutes by default. A request waits for its state. |  |
+| LIMIT-11, in part | A stalled change log, as while shard 0 is down, stops verdicts for `max_lag`, 10 minutes by default. A request waits for its state. | `failover/stalled_change_log_stops_verdicts.py` |
 | SQL-9, in part | On a private database of PostgreSQL 13 or older, an endless statement outlives its service. Those releases lack `client_connection_check_interval`. |  |
-| EMPTY-1, in part | If production drops a table that `empty_tables` names, a load or a copy fails on a host that has never seen that table, until the setting is corrected. That host cannot tell the pattern from a misspelled one. |  |
+| EMPTY-1, in part | If production drops a table that `empty_tables` names, a load or a copy fails on a host that has never seen that table, until the setting is corrected. That host cannot tell the pattern from a misspelled one. | `database/dropped_empty_table_fails_new_host.py` |
 | FLEET-4 | A run with a database does not scale to 96 partitions: the fleet's checkout reached 2,950 verdicts/s on 24 workers. Partitions of a live run are never merged, and those of a saved range are never divided. Verdicts wait for the slowest partition, and each partition reads every commit's attachments ([the measurements](where-time-goes-fleet.md)). |  |
 | HELD-1, unverified | One of three replays of the example checkout once committed nothing for 10 s. Its likely cause, a long session that the cost gate repeated, is bounded now, but the stall was never reproduced. An increase of CPU time that needs over 256 earlier requests in memory is no longer confirmed. |  |
 | CORE-3, in part | With `tier_after` below `idle_timeout`, a live run waits while the object store is down if a session continues from a tiered span, or the leader has restarted since. The objects' key buckets are kept only in memory. |  |
@@ -232,7 +232,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | B8 | Under overload, a backlog is `late` and large exchanges drop singly, which cuts sessions. A healed outage shed 1,757 copies in one of three runs. |  |
 | H3, in part | A shard is no longer handed to a leader that trails. That this caused the fleet's `late` captures is unconfirmed, but the one run since then had none. |  |
 | H4 | With 300 agents and 16 shards on 8 contended cores, leaders change continually. |  |
-| H6, in part | `report` and `ledger --json` need every shard, since partial totals would pass for whole ones. |  |
+| H6, in part | `report` and `ledger --json` need every shard, since partial totals would pass for whole ones. | `log/json_ledger_needs_every_shard.py` |
 | H8 | A rebooted replica waits for all other voters, and without VMClock so do two that restart together. The shard then stops while one is down. That is deliberate. | `a_rebooted_replica_needs_only_a_quorum` |
 | B13 | In the last run of the fleet, appends resumed after 2.3 s on the median gateway (target 2) and 21 s on the slowest. At a load average above 200 a failover took 17 s (target 15). |  |
 | FLEET-1, in part | A slow worker delays a run with a database. A move stalled such a run for over a minute, so none is made. The final rules for other runs have not run on a fleet. |  |
