@@ -147,6 +147,21 @@ fn convert_pop(command: &Command) -> Option<Command> {
     Some(Command { name: name.into(), arguments, ..command.clone() })
 }
 
+/// Returns `command` as an `LMOVE` with upper-case directions, if it moves an element between lists.
+fn convert_move(command: &Command) -> Option<Command> {
+    let (keys, directions) = command.arguments.split_at_checked(2)?;
+    let directions = match command.name.as_str() {
+        "rpoplpush" => vec![Bytes::from("RIGHT"), Bytes::from("LEFT")],
+        "lmove" => directions.iter().map(|it| it.to_ascii_uppercase().into()).collect(),
+        _ => return None,
+    };
+    Some(Command {
+        name: "lmove".into(),
+        arguments: [keys, &directions].concat(),
+        ..command.clone()
+    })
+}
+
 /// Marks the replicated `commands` that are among the clients' `writes`, and appends the other `writes`.
 pub(crate) fn add_conditional_writes(writes: Vec<Command>, commands: &mut Vec<Command>) {
     let mut counts = HashMap::<Command, usize>::new();
@@ -165,7 +180,7 @@ pub(crate) fn add_conditional_writes(writes: Vec<Command>, commands: &mut Vec<Co
     let rewritten = commands.iter().filter(|it| it.outcome.is_none() && it.name != "unlink");
     let rewritten_keys = HashSet::<_>::from_iter(rewritten.map(get_key));
     let no_ops = (writes.into_iter().filter(|write| take_write(write).is_some()))
-        .map(|write| convert_pop(&write).unwrap_or(write))
+        .map(|write| convert_pop(&write).or_else(|| convert_move(&write)).unwrap_or(write))
         .map(|write| Command { outcome: Some(WriteOutcome::NoOp), ..write })
         .filter(|write| !(write.is_unmodeled_no_op() && rewritten_keys.contains(&get_key(write))));
     commands.extend(no_ops);

@@ -180,7 +180,7 @@ async fn an_execution_reports_its_net_changes_which_an_undo_reverts() {
                 "cache ltrim list: command=ltrim arguments=[0 9]",
             ),
             (
-                &["ZREMRANGEBYSCORE zset 7 9"],
+                &["ZREMRANGEBYSCORE zset 7 9", "ZREMRANGEBYSCORE zset 7.0 9e0"],
                 "cache zremrangebyscore zset: command=zremrangebyscore arguments=[7 9]",
             ),
             (&["DEL new;SET new a", "SET new a"], "new: type=string value=a"),
@@ -192,6 +192,14 @@ async fn an_execution_reports_its_net_changes_which_an_undo_reverts() {
             (&["SADD new b a", "SADD new a b"], "new: type=set added=[a b]"),
             (&["DEL missing text", "DEL missing;DEL text"], "missing: type=none; text: type=none"),
             (&["SREM missing a"], "missing: removed=[a] type=none"),
+            (
+                &["SREM missing a b", "SREM missing b;SREM missing a b"],
+                "missing: removed=[a b] type=none",
+            ),
+            (
+                &["RPOPLPUSH missing list", "LMOVE missing list right LEFT"],
+                "cache lmove missing: command=lmove arguments=[list RIGHT LEFT]",
+            ),
             (&["SADD new a"], "new: type=set added=[a]"),
             (
                 &["DEL new;SADD new a", "UNLINK new;SADD new a"],

@@ -64,6 +64,12 @@ fn parse_score(text: &[u8]) -> Option<f64> {
     str::from_utf8(text).ok()?.parse().ok()
 }
 
+/// Returns one spelling of the score in `bound`, which starts with `(` if it is exclusive.
+fn normalize_bound(bound: &Bytes) -> Bytes {
+    let (prefix, score) = bound.strip_prefix(b"(").map_or(("", &bound[..]), |score| ("(", score));
+    parse_score(score).map_or_else(|| bound.clone(), |score| format!("{prefix}{score}").into())
+}
+
 /// Returns the name of each key that `command` writes, with the arguments that concern it.
 pub(super) fn split_command(command: &Command) -> Vec<(Bytes, Vec<Bytes>)> {
     let mut arguments = command.arguments.clone();
@@ -124,6 +130,10 @@ pub(super) fn describe_command(command: &Command, arguments: &[Bytes]) -> Parts 
         }
         ("zrem", members) => {
             add_part("removed", build_set(members));
+            &[]
+        }
+        ("zremrangebyscore", bounds) => {
+            add_part("arguments", build_list(&Vec::from_iter(bounds.iter().map(normalize_bound))));
             &[]
         }
         ("zadd", _) => {

@@ -71,6 +71,17 @@ fn is_pop(command: &Command) -> bool {
     }
 }
 
+/// The members of a set have no order, and a second removal of one changes nothing.
+fn sort_removed_members(parts: &mut Parts) {
+    if let Some((_, WriteValue::List(members))) = parts.iter_mut().find(|it| it.0 == "removed") {
+        members.sort_by_cached_key(|member| match member {
+            WriteValue::Verbatim(bytes) => Some(bytes.clone()),
+            _ => None,
+        });
+        members.dedup();
+    }
+}
+
 /// What the commands of one execution have done to a key.
 #[derive(Default)]
 struct KeyHistory {
@@ -88,6 +99,8 @@ struct KeyHistory {
     no_ops: (Vec<Command>, usize),
     /// Whether one of them has replaced the value, whatever that was.
     is_overwritten: bool,
+    /// Whether one of them has tried to remove a member of a set or a sorted set.
+    has_removed_member: bool,
     /// Whether any of them was not a no-op.
     has_applied_command: bool,
     /// The arguments of the last of them, if all were trims or pops that found nothing.
@@ -203,6 +216,7 @@ impl WriteTracker {
             history.written_parts = None;
         }
         history.has_applied_command |= !is_no_op;
+        history.has_removed_member |= matches!(command.name.as_str(), "srem" | "zrem");
         let own_arguments = split_command(command).into_iter().filter(|it| it.0 == key.name);
         history.merge_parts(own_arguments.flat_map(|it| describe_command(command, &it.1)));
         if let ("hdel" | "srem" | "xdel" | "zrem", [_, names @ ..])
@@ -235,6 +249,7 @@ impl WriteTracker {
             removed_names,
             relative_expiry,
             expiry_time,
+            has_removed_member,
             ..
         } = &self.histories[key];
         let [old, new] = [old_state.as_deref(), entry.as_ref()];
@@ -256,6 +271,9 @@ impl WriteTracker {
             && (old.is_none() || expiry_time.is_some_and(|time| time <= now_ms))
         {
             parts = Vec::from_iter(written_parts.clone());
+            if *has_removed_member {
+                sort_removed_members(&mut parts);
+            }
             parts.push(("type".into(), build_text("none")));
         }
         self.set_state(contents, key.clone(), entry.map(Arc::new));
