@@ -64,6 +64,11 @@ impl Comparator {
         deviations.into_iter().map(|deviation| deviation.field).collect()
     }
 
+    /// Whether `value` is a date with a time, or a Unix time near that of `round`.
+    pub fn is_time(&self, round: &Round, value: &str) -> bool {
+        self.use_scope(round, |scope| scope.compare_times(value, value).is_some())
+    }
+
     /// Learns those of `fields` in which the control differs between `round` and the `earlier` one, whose sessions had
     /// drawn other values. Production's value cannot be expected there, but the candidate must still have the control's.
     pub fn learn_derived_fields(&self, round: &Round, earlier: &Round, fields: &BTreeSet<String>) {

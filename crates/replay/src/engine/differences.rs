@@ -6,6 +6,7 @@
 mod attachment;
 pub(super) mod delays;
 mod fetch;
+mod logged_times;
 pub(super) mod references;
 mod shared_read;
 
@@ -22,6 +23,7 @@ use shadowtee_verdict::Side;
 
 pub(crate) use self::attachment::Attachment;
 pub(super) use self::fetch::precedes_differences;
+use self::logged_times::LoggedRows;
 use self::references::RowReference;
 pub(crate) use self::shared_read::SharedRead;
 use super::commits::Counterparts;
@@ -221,6 +223,7 @@ pub(super) fn list_differences(
     let writes =
         Writes { comparator, history, round, effects: &EffectSelection::All, counterparts };
     let own_write = LazyCell::new(|| writes.find_own_write());
+    let logged_rows = LazyCell::new(|| LoggedRows::new(writes.list_logged_rows()));
     let mut parts = compare_parts(comparator, (execution, effects), &counterparts.keys);
     for (effects, mut difference) in parts.iter_mut().flat_map(|(effects, found)| {
         repeat(&*effects).zip(complete(effects, std::mem::take(found)))
@@ -232,6 +235,10 @@ pub(super) fn list_differences(
                     *value = values[0].into();
                 }
             }
+        }
+        if let RowDifference::Columns { control, candidate, indexes } = &mut difference {
+            let is_time = |value: &str| comparator.is_time(round, value);
+            logged_rows.copy_times((control, candidate), indexes, is_time);
         }
         let index = find_commit((execution, effects), &get_change(&difference).table, counterparts);
         let (position, date) = match index.zip(index.and_then(get_timestamp)) {

@@ -51,7 +51,7 @@ pub(super) struct Writes<'a> {
 
 impl<'a> Writes<'a> {
     /// Lists the rows of production's counterparts of the control's transactions.
-    fn list_logged_rows(self) -> Vec<&'a RowChange> {
+    pub fn list_logged_rows(self) -> Vec<&'a RowChange> {
         let pairs = self.counterparts.pairs.iter();
         let pairs = pairs.filter(|pair| self.effects.contains(Side::Control, pair.0));
         let transactions = pairs.filter_map(|pair| self.history.get_transaction(pair.1));
