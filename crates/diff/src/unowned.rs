@@ -14,6 +14,9 @@ use crate::pair::{Findings, Pair, Relation, TimeTolerance};
 use crate::profile::{Inputs, ReuseCheck};
 use crate::scope::Scope;
 
+/// With fewer runs of a job, a number can change in each by chance.
+const MIN_COUNTED_RUN_COUNT: usize = 3;
+
 /// Compares the calls among `effects`, whatever has answered them.
 fn compare_unowned_calls(pair: &mut Pair, effects: [&[Effect]; 2]) {
     let calls = effects.map(|effects| {
@@ -38,7 +41,43 @@ fn compare_runs(scope: &Scope, effects: [&[Effect]; 2]) -> Vec<Deviation> {
     pair.findings.deviations
 }
 
+/// Returns by how much the value of `deviation` has grown, if that is an integer and no time.
+fn compute_step(scope: &Scope, deviation: &Deviation) -> Option<i64> {
+    let [term] = &deviation.terms[..] else { return None };
+    let step = term.actual.parse::<i64>().ok()?.checked_sub(term.reference.parse().ok()?);
+    step.filter(|_| term.is_whole && scope.compare_times("", &term.reference).is_none())
+}
+
 impl Comparator {
+    /// Learns the integers that grow by one step with each of the `runs` of a job, through a range that both sides
+    /// have. Those must be new processes. [`Self::pair_effects`] then accepts any integer there.
+    pub fn learn_run_counters(&self, runs: [&[Effect]; 2], timestamp: Timestamp) {
+        let (scope, [candidate, control]) = (Scope::new(&self.settings, "", timestamp), runs);
+        if candidate.len().min(control.len()) < MIN_COUNTED_RUN_COUNT {
+            return;
+        }
+        let compare = |runs: [&Effect; 2]| compare_runs(&scope, runs.map(std::slice::from_ref));
+        let mut counters = compare([&control[0], &control[1]]);
+        for [earlier, later] in runs.into_iter().flat_map(<[Effect]>::array_windows) {
+            let changes = compare([earlier, later]);
+            counters.retain(|counter| {
+                let step = compute_step(&scope, counter);
+                step.is_some()
+                    && changes
+                        .iter()
+                        .any(|it| it.is_at(counter) && compute_step(&scope, it) == step)
+            });
+        }
+        counters.retain(|counter| {
+            let has_first_value = |runs: &[Effect], others: &[Effect]| {
+                others.iter().any(|it| !compare([&runs[0], it]).iter().any(|it| it.is_at(counter)))
+            };
+            has_first_value(candidate, control) || has_first_value(control, candidate)
+        });
+        let mut profile = self.settings.profile.write();
+        counters.iter().for_each(|counter| profile.record_run_counter(&counter.field));
+    }
+
     /// Learns the values of a job that are generated identifiers on both `sides`.
     pub fn learn_generated_values(&self, sides: [&Effect; 2], timestamp: Timestamp) {
         self.learn_from_effects(sides.map(std::slice::from_ref), timestamp, false);
@@ -136,6 +175,9 @@ impl Comparator {
             _ => return false,
         }
         let mut findings = pair.findings;
+        (findings.deviations).retain(|it| {
+            !(scope.profile().is_run_counter(&it.field) && compute_step(&scope, it).is_some())
+        });
         let mut trial = Findings { deviations: findings.deviations.clone(), ..Findings::default() };
         scope.remove_side_noise(&mut trial, Inputs::Different, None, ReuseCheck::Skipped);
         if !trial.deviations.is_empty() {

@@ -82,6 +82,8 @@ struct FieldProfile {
     is_inherited: bool,
     /// Whether it reports the time that the request took.
     is_duration: bool,
+    /// Whether it follows from how often a job with a random schedule has run.
+    is_run_counter: bool,
     /// How many new random values the candidate has had.
     draw_count: u32,
     /// Whether the control has it in only some executions of a request.
@@ -251,6 +253,14 @@ impl Profile {
 
     pub fn record_inheritance(&mut self, route: &str, field: &str) {
         self.update_field(route, field, |field| field.is_inherited = true);
+    }
+
+    pub fn is_run_counter(&self, field: &str) -> bool {
+        self.get_field("", field).is_some_and(|field| field.is_run_counter)
+    }
+
+    pub fn record_run_counter(&mut self, field: &str) {
+        self.update_field("", field, |field| field.is_run_counter = true);
     }
 
     pub fn record_intermittence(&mut self, route: &str, field: &str) {

@@ -4,6 +4,7 @@
 //! requests exactly once. Every further execution of a request uses a spare pair.
 
 mod drain;
+mod run_counters;
 mod serving;
 mod sessions;
 mod startup;
