@@ -448,3 +448,17 @@ fn only_the_tokens_of_a_graphql_document_are_compared() {
     }
     assert_eq!(describe("name: a b", "name: a, b"), changed);
 }
+
+#[test]
+fn a_header_that_a_client_library_adds_is_not_compared() {
+    let describe = |name| {
+        let reference = respond_ok("{}").with_call(CHARGE, "amount=5");
+        let candidate = reference.clone().with_call_header(name, "7.1.1");
+        Session::new().describe("POST /a", [reference.clone(), reference, candidate])
+    };
+    assert_eq!(
+        ["sec-fetch-mode", "x-amz-user-agent", "x-goog-api-client"].map(describe),
+        ["match"; 3]
+    );
+    assert!(describe("x-amz-acl").starts_with("mismatch"));
+}
