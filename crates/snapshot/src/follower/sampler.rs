@@ -22,6 +22,9 @@ pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const PRIMARY_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const PRIMARY_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const CLUSTER_CLOCK_INTERVAL: Duration = Duration::from_secs(1);
+/// The backlog is dated with the first bounds on cluster time, so a reading with a greater error is repeated.
+const MAX_FIRST_CLOCK_ERROR: Duration = Duration::from_millis(100);
+const MAX_FIRST_READING_COUNT: usize = 4;
 /// The follower stops this long after the last request that confirmed its fingerprint.
 const POLICY_LEASE: Duration = Duration::from_secs(5);
 const POLICY_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
@@ -117,7 +120,7 @@ impl Sampler {
         let client = source.connect().await?;
         let statement = client.prepare(include_str!("sample.sql")).await;
         let statement = statement.describe_sql("read production's WAL position")?;
-        let cluster_clock = Mutex::new(read_cluster_clock(builder).await?);
+        let cluster_clock = Mutex::new(read_precise_clock(|| read_cluster_clock(builder)).await?);
         let first = take_sample(&client, &statement, &cluster_clock, None).await?;
         if !first.is_standby {
             check_promotion(&builder.config, &client).await?;
@@ -235,6 +238,20 @@ async fn read_cluster_clock(builder: &SnapshotBuilder) -> Result<ClockBounds> {
     Ok(ClockBounds::new(builder.read_clock().await?, started_at, Instant::now()))
 }
 
+/// Returns the bounds from as many results of `read_clock` as [`MAX_FIRST_CLOCK_ERROR`] needs. One that has waited for
+/// the end of a network partition is off by half of that wait.
+async fn read_precise_clock<F: Future<Output = Result<ClockBounds>>>(
+    mut read_clock: impl FnMut() -> F,
+) -> Result<ClockBounds> {
+    let mut bounds = read_clock().await?;
+    for _ in 1..MAX_FIRST_READING_COUNT {
+        if bounds.get_error() > MAX_FIRST_CLOCK_ERROR {
+            bounds = bounds.refine(read_clock().await?);
+        }
+    }
+    Ok(bounds)
+}
+
 async fn take_sample(
     client: &Client,
     statement: &Statement,
@@ -287,6 +304,18 @@ async fn take_sample(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_slow_first_reading_is_repeated() {
+        let start = Instant::now();
+        let mut readings = [(0, 4000), (4000, 4002)].into_iter().map(|(started_ms, ended_ms)| {
+            let [started_at, ended_at] =
+                [started_ms, ended_ms].map(|time| start + Duration::from_millis(time));
+            Ok(ClockBounds::new(Timestamp(ended_ms * 1_000_000), started_at, ended_at))
+        });
+        let bounds = read_precise_clock(|| std::future::ready(readings.next().unwrap())).await;
+        assert_eq!(bounds.unwrap().get_error(), Duration::from_millis(1));
+    }
 
     #[test]
     fn readings_narrow_the_bounds_until_the_clock_is_stepped() {
