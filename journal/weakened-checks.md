@@ -35,3 +35,13 @@ Three tests were weak from the start.
 | T5 | The soak test compared the last sample of its first and last day | It compares their peaks, of eight samples each, and since T18 also the medians of their memory. A run with `--day-seconds 40 --peak-rate 40` met every target: 6,144 correct verdicts, and a growth of memory of 1.35 at most. |
 | T8 | One interval of a paced replay had to be within a factor of 2 | The median of nine must be within a factor of 1.33 |
 | T12 | An experiment of `calibrate` ended before the script saw its value on disk | The service blocks its start, so the experiment lasts. The cleanup after `SIGHUP` works. |
+
+## A later review
+
+| Check | How it had been weakened | Now |
+|---|---|---|
+| Three tests of which random key a session replaces | Deleted with `remove_unreplaceable_keys` | `own_values.rs` tests the same three cases on its successor. A key beside another random value is now replaced too, but only by `KeyChoice::Hidden`, which the test asserts. |
+| An imported insert raises the sequence offset | The assertion was removed when that code moved | `difference_feed/queue.rs` has it |
+| `failover/repeated_session_needs_own_row.py` | A third session read the count in place of the second | Both do. It passed. |
+| `faults/restart_during_stall_doubles_write.py` | It waited for each verdict | It does not. It passed. |
+| `faults/write_in_flight_at_copied_generation.py` | It cut the followed generation by command | It waits for the node's own. It passed. |

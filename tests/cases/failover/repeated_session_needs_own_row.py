@@ -3,7 +3,8 @@
 Trigger: each session inserts two rows, and the service remembers their number and the key of the second in memory.
 After 20 s, which is longer than a worker retains production's states, the worker is killed. One session then reads the
 number, which the correct candidate takes from the rows, and a row by the key that production gave out. Later, another
-reads its row by the remembered key, which only the repetition's own row has. A third then reads its number.
+reads its row by the remembered key, which only the repetition's own row has, and then the number.
+A third then reads its number.
 Expected: every read matches.
 With --control, the worker is not killed.
 """
@@ -70,9 +71,10 @@ def test_case(cluster):
     cluster.wait_for_verdicts()
     for _ in range(2):
         cluster.send_request("read", "GET", f"/carts/{second}/last", session=second)
+    cluster.send_request("read", "GET", f"/carts/{second}/count", session=second)
     cluster.wait_for_verdicts()
     cluster.send_request("read", "GET", f"/carts/{third}/count", session=third)
-    return {"match": 6}, dict(cluster.finish_run()["read"])
+    return {"match": 7}, dict(cluster.finish_run()["read"])
 
 
 case.run_test(test_case)

@@ -49,11 +49,10 @@ def wait_for_confirmation(cluster):
 
 
 def send_requests(cluster, label, method, suffix=""):
-    """One at a time, so that what the worker learns from a session applies to the next."""
     for cart_id in CART_IDS:
         body = {} if method == "POST" else None
         cluster.send_request(label, method, f"/carts/{cart_id}{suffix}", body, session=cart_id)
-        cluster.wait_for_verdicts()
+    cluster.wait_for_verdicts()
 
 
 def test_case(cluster):

@@ -84,7 +84,7 @@ def test_case(cluster):
     read_carts(cluster, "second_read")
     if not IS_CONTROL_RUN:
         cluster.execute_sql("ALTER TABLE imports ADD PRIMARY KEY (id)")
-        cluster.run_command("snapshot", "create")
+        wait_until(lambda: len(cluster.list_generations()) >= 3, "3 generations", 120, 0.3)
         wait_until(lambda: start_newest_generation(cluster), "the executors of generation 3")
     cluster.execute_sql("UPDATE carts SET quantity = quantity + 10")
     read_carts(cluster, "third_read")

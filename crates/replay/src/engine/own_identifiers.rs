@@ -14,6 +14,7 @@ use shadowtee_verdict::Side;
 use self::cookies::list_stored_cookies;
 pub(super) use self::own_values::{KeyChoice, OwnValues, OwnWrite, ValueSource};
 use super::commits::Counterparts;
+use super::words::list_texts;
 
 /// A shorter identifier is a part of other values by chance.
 const MIN_SUBSTRING_LENGTH: usize = 8;
@@ -116,7 +117,7 @@ impl<'a> Writes<'a> {
             write.tokens.extend(is_new.then(|| identifier.to_owned()));
             is_new || is_known
         });
-        write.classify_keys(self.round);
+        write.classify_keys(|| list_texts(&self.round.production));
         // A known value of the control may have got another counterpart.
         let [old, new] = [identifiers, &learned].map(|it| it.messages.list_unique_values().last());
         (!write.tokens.is_empty() || old != new).then_some(learned)

@@ -2,19 +2,19 @@
 //!
 //! Only that session reads them. See `journal/own-values.md`.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use shadowtee_capture::{ColumnValue, RowChange, Timestamp};
-use shadowtee_diff::{OwnColumn, OwnRow, Round, SessionState};
+use shadowtee_diff::{OwnColumn, OwnRow, SessionState};
 use shadowtee_state::{Assignment, PatchOperation};
 use shadowtee_verdict::Side;
 
 use super::{MAX_ROW_COUNT, MIN_SUBSTRING_LENGTH, contains_identifier};
 use crate::engine::patch::{TableId, has_key, identify_table};
-use crate::engine::words::list_texts;
 
 /// Like [`MAX_ROW_COUNT`], for the values.
 const MAX_BYTE_COUNT: usize = 16 << 20;
@@ -116,8 +116,8 @@ impl OwnWrite {
         self.rows.is_empty() && self.reordered_rows.is_empty()
     }
 
-    /// Finds the keys that its tokens may need.
-    pub(super) fn classify_keys(&mut self, round: &Round) {
+    /// Finds the keys that its tokens may need. `list_texts` returns those of its request's messages.
+    pub(super) fn classify_keys<'a>(&mut self, list_texts: impl FnOnce() -> Vec<Cow<'a, str>>) {
         let mut row_counts = HashMap::<String, usize>::default();
         for (row, column) in self.list_columns().filter(|it| it.1.is_key) {
             *row_counts.entry(row.values[column.index].clone().unwrap_or_default()).or_default() +=
@@ -126,7 +126,7 @@ impl OwnWrite {
         if self.tokens.is_empty() || row_counts.is_empty() {
             return;
         }
-        let texts = list_texts(&round.production);
+        let texts = list_texts();
         let is_delimiter = |it: char| it.is_whitespace() || "\"',;<>".contains(it);
         let words = texts.iter().flat_map(|text| text.split(is_delimiter));
         let words = words.filter(|word| self.tokens.iter().any(|it| contains_identifier(word, it)));
@@ -404,6 +404,49 @@ mod tests {
             other => panic!("unexpected operation {other:?}"),
         };
         operations.into_iter().map(get_value).collect()
+    }
+
+    /// Each of `rows` has a value that the sides have drawn, and whether that is a key or a copy of one. The response
+    /// has `token`. Returns production's values that the control replaces: at first, and after each [`KeyChoice`].
+    fn list_replaced_values(rows: &[(&str, bool)], token: &str) -> [Vec<String>; 3] {
+        let mut write = OwnWrite { tokens: vec![token.into()], ..OwnWrite::default() };
+        for (id, &(value, is_key)) in rows.iter().enumerate() {
+            write.rows.extend(create_write(id, value).rows);
+            write.rows[id].columns[0].is_key = is_key;
+        }
+        write.classify_keys(|| vec![token.into()]);
+        let mut values = add_writes([write]);
+        [None, Some(KeyChoice::Contained), Some(KeyChoice::Hidden)].map(|choice| {
+            if let Some(choice) = choice {
+                assert!(!values.use_keys(choice, |_| false, &mut SessionState::default()));
+                values.use_keys(choice, |it| it == token, &mut SessionState::default());
+            }
+            let assigned = list_assigned_values(&values, Side::Control, ValueSource::Sides);
+            assigned.iter().map(|value| value.replace("control-", "")).collect()
+        })
+    }
+
+    #[test]
+    fn a_random_key_is_replaced_with_its_references_once_its_token_is_sent() {
+        let rows = [("key", true), ("key", true)];
+        let replaced = list_replaced_values(&rows, "key.signature");
+        assert_eq!(replaced, [&[][..], &["key", "key"], &["key", "key"]]);
+        assert_eq!(list_replaced_values(&rows, "secret"), [&[][..], &[], &["key", "key"]]);
+    }
+
+    #[test]
+    fn a_random_key_stays_while_another_random_value_can_be_its_tokens_hash() {
+        let replaced = list_replaced_values(&[("key", true), ("hash", false)], "secret");
+        assert_eq!(replaced, [&["hash"][..], &["hash"], &["hash", "key"]]);
+    }
+
+    #[test]
+    fn of_two_hidden_keys_only_the_unreferenced_one_is_replaced() {
+        let rows = [("key", true), ("user", true), ("user", true), ("salt", false)];
+        assert_eq!(
+            list_replaced_values(&rows, "secret"),
+            [&["salt"][..], &["salt"], &["salt", "key"]]
+        );
     }
 
     #[test]
