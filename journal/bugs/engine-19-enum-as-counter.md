@@ -6,7 +6,7 @@
 - **Cause:** Every integer of production's tables was taken for a counter, and every added one for an assigned value.
 - **Fix:** The request is executed again with the old value moved by one. The column is a counter only if the new value
   moves too. The result is logged with the difference. [Patches](../patches.md) has the options.
-- **What remains:** Two partitions' updates of an added column that is no integer counter can lose one of them (PROMISE-1).
+- **Other values:** Those that are no integer counter have [their own fix](promise-1-derived-added-value.md).
 - **Cost:** For each route and integer column that the sides update differently, one or two executions for each of its
   first three requests, and for all of them if their results disagree.
 - **Test:** `tests/cases/engine/integer_enum_is_patched_as_counter.py`,

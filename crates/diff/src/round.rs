@@ -486,6 +486,22 @@ impl Comparator {
         deviations.into_iter().map(|deviation| deviation.field).collect()
     }
 
+    /// Whether a rule covers a difference between the sides' store writes in `round`.
+    pub fn has_ruled_write(&self, round: &Round) -> bool {
+        if self.settings.rules.list_fields().next().is_none() {
+            return false;
+        }
+        let mut writes = round.clone();
+        writes.candidate.outcome = writes.control.outcome.clone();
+        for side in [&mut writes.candidate, &mut writes.control] {
+            side.effects.retain(|effect| effect.as_write().is_some());
+        }
+        self.use_scope(round, |scope| {
+            writes.compare_sides(scope);
+            !scope.notes.take().used_rules.is_empty()
+        })
+    }
+
     /// Returns production's and the control's value wherever they differ in `round`.
     pub fn list_changed_values(&self, round: &Round) -> Vec<(String, String)> {
         self.use_scope(round, |scope| {

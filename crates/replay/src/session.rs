@@ -57,6 +57,12 @@ impl Session {
         Self { generation, started_at, snapshot_timestamp, predates_snapshot, ..Self::default() }
     }
 
+    /// Records that its request at `time` has no verdict, so that a restoration finds that too.
+    pub fn record_drop(&self, time: Timestamp) {
+        self.has_gap.set(true);
+        self.memory.borrow_mut().require_attachments(time);
+    }
+
     /// Releases its rows. All of its requests must be settled.
     pub fn unload_rows(&self) {
         self.memory.borrow_mut().forget_rows();

@@ -2,7 +2,8 @@
 
 Trigger:  The candidate's migration adds and backfills `order_totals`, which it fills with each order and reads by key.
           That is correct. Each order is first charged at a provider. Each session creates two orders. The recorder's
-          agent is paused during the second, so that its call is dropped as `late`. The session then reads that order.
+          agent is paused during the second, so that its call is dropped as `late`. The session then reads that order,
+          before and after a restart of the worker.
 Expected: No read is a mismatch. docs/replay.md says that a side which may have lacked an input is not blamed.
 Actual:   The second order is `incomplete_recording`, and neither side writes it. Production's rows have it, the
           candidate's table lacks it, and each read is a mismatch.
@@ -79,6 +80,13 @@ def create_orders(cluster, id_offset):
         )
 
 
+def read_orders(cluster):
+    for session in SESSIONS:
+        cluster.send_request(
+            "read", "GET", f"/orders/{session + 1000}", session=session, gateway="gateway-2"
+        )
+
+
 def test_case(cluster):
     cluster.start_run()
     create_orders(cluster, 0)
@@ -90,10 +98,11 @@ def test_case(cluster):
     time.sleep(PAUSE_SECONDS)
     agent.send_signal(signal.SIGCONT)
     time.sleep(3)
-    for session in SESSIONS:
-        cluster.send_request(
-            "read", "GET", f"/orders/{session + 1000}", session=session, gateway="gateway-2"
-        )
+    read_orders(cluster)
+    cluster.wait_for_verdicts()
+    cluster.stop_node("worker", "worker-1")
+    cluster.start_node("worker", "worker-1")
+    read_orders(cluster)
     outcomes = cluster.finish_run()
     print(
         "dropped:",

@@ -22,6 +22,7 @@ use shadowtee_state::{ChangeHistory, State};
 use shadowtee_verdict::Side;
 
 pub(crate) use self::attachment::Attachment;
+pub(super) use self::attachment::SessionFlags;
 pub(super) use self::fetch::precedes_differences;
 use self::logged_times::LoggedRows;
 use self::references::RowReference;
@@ -29,7 +30,9 @@ pub(crate) use self::shared_read::SharedRead;
 use super::commits::Counterparts;
 use super::own_identifiers::Writes;
 use super::pair::Execution;
-use super::patch::{Position, RowPatch, get_change, list_counter_columns, split_difference};
+use super::patch::{
+    Backfill, Position, RowPatch, get_change, list_counter_columns, split_difference,
+};
 
 /// More late transactions of one request take effect together.
 const MAX_LATE_PART_COUNT: usize = 16;
@@ -61,6 +64,12 @@ pub(super) struct DatedDifference {
     pub references: Vec<RowReference>,
     /// The columns whose write is an increment. `None` stands for all integer columns.
     pub counter_columns: Option<Vec<String>>,
+    /// Each engine sets this for its generation.
+    #[serde(skip)]
+    pub backfill: Backfill,
+    /// The first difference in `base`, if that precedes the engine's generation, until it is resolved.
+    #[serde(skip)]
+    pub first_difference: Option<Box<RowDifference>>,
 }
 
 impl DatedDifference {
@@ -74,6 +83,8 @@ impl DatedDifference {
             origin: 0,
             base: None,
             references: Vec::new(),
+            backfill: Backfill::None,
+            first_difference: None,
         }
     }
 }

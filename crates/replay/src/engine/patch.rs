@@ -15,7 +15,9 @@ use shadowtee_capture::{RowChange, RowOperation, TableSchema, Timestamp};
 use shadowtee_diff::RowDifference;
 use shadowtee_state::{PatchOperation, State};
 
-pub(super) use self::row::{RowPatch, get_row_values, has_key, subtract_values};
+pub(super) use self::row::{
+    Backfill, RowPatch, get_row_values, has_drawn_key, has_key, subtract_values,
+};
 use self::row_history::RowHistory;
 pub(super) use self::trigger_effects::{AppliedTransaction, subtract_trigger_effects};
 
@@ -306,6 +308,16 @@ impl Patch {
 
     /// Adds a result of [`split_difference`]. Returns false if it leaves equal rows equal.
     pub fn add_difference(&mut self, position: Position, difference: &RowDifference) -> bool {
+        self.add_logged_difference(position, difference, Backfill::None)
+    }
+
+    /// Like [`Self::add_difference`], for a write that may precede the engine's generation.
+    pub fn add_logged_difference(
+        &mut self,
+        position: Position,
+        difference: &RowDifference,
+        backfill: Backfill,
+    ) -> bool {
         let id = identify_row(get_change(difference));
         if !self.has_row(id)
             && matches!(RowPatch::Equal.add_difference(difference), RowPatch::Equal)
@@ -319,7 +331,7 @@ impl Patch {
         {
             self.extended_updates.insert(identify_update(control));
         }
-        self.edit_row(id, |row| row.add_difference(position, difference));
+        self.edit_row(id, |row| row.add_difference(position, difference, backfill));
         true
     }
 }

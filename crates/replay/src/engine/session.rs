@@ -11,8 +11,8 @@ use shadowtee_state::{ChangeHistory, PatchOperation};
 use shadowtee_verdict::{InconclusiveReason, Side};
 
 use self::differences::SessionDifferences;
-use super::differences::Attachment;
 use super::differences::delays::DelayedWrite;
+use super::differences::{Attachment, SessionFlags};
 use super::execution_reads::ExecutionReads;
 use super::fallback::SnapshotSession;
 use super::keys::{KeyDifferences, SessionKeys};
@@ -21,6 +21,7 @@ use super::own_identifiers::OwnValues;
 use super::patch::{Patch, Position, RowId, TableId, identify_row};
 use super::pending::PendingRequests;
 use super::pool::Processes;
+use super::request::DelayedRequest;
 use super::search::CommitClaims;
 use super::shared_rows::SharedRows;
 use crate::credentials::SignatureChoice;
@@ -43,6 +44,8 @@ pub(super) struct Placement {
     pub repetition_count: u32,
     /// Whether a restart has ended processes that had executed some of its requests.
     pub has_lost_processes: bool,
+    /// Whether the missing requests may have written to Redis, or to a table that the change log does not cover.
+    pub lacks_writes: bool,
 }
 
 #[derive(Clone, Default)]
@@ -54,6 +57,8 @@ pub(crate) struct SessionMemory {
     has_inexpressible_write: bool,
     /// Its executed requests whose differences have not got their causes yet. A copy shares them.
     pub(super) unconcluded: PendingRequests,
+    /// Its executed requests whose differences a check of further rows may still replace. A copy shares them.
+    pub(super) unchecked: PendingRequests,
     /// What it has written to Redis.
     pub(super) keys: SessionKeys,
     pub(super) key_differences: KeyDifferences,
@@ -71,6 +76,8 @@ pub(crate) struct SessionMemory {
     pub(super) claims: CommitClaims,
     /// The candidate's recent writes that production's rows have earlier, oldest first.
     pub(super) delayed_writes: Vec<DelayedWrite>,
+    /// The requests of those and of such Redis writes.
+    pub(super) delayed_requests: Vec<Rc<DelayedRequest>>,
     /// The tables that its requests have written only in the shadow, because they failed in production.
     pub(super) uncommitted_tables: HashSet<TableId>,
     /// The signatures of those of its refused requests for which the likeliest one was wrong.
@@ -79,6 +86,8 @@ pub(crate) struct SessionMemory {
     pub(super) has_incomplete_recording: bool,
     /// Whether its sides have skipped one of production's writes, because a call's recording was dropped.
     pub(super) has_skipped_write: bool,
+    /// Whether it has written to a table that the change log does not cover, or on another engine to Redis.
+    pub(super) has_uncovered_writes: bool,
     /// Whether a repetition has omitted writes of its old requests, which production's rows have.
     pub(super) has_omitted_writes: bool,
     /// Like [`super::Engine::keeps_repeated_writes`], during the attempt that decides that.
@@ -149,6 +158,7 @@ impl SessionMemory {
             signatures,
             has_incomplete_recording,
             has_skipped_write: self.has_skipped_write,
+            has_uncovered_writes: self.has_uncovered_writes,
             keeps_repeated_writes: self.keeps_repeated_writes,
             keeps_repeated_keys: self.keeps_repeated_keys,
             ..Self::default()
@@ -245,19 +255,30 @@ impl SessionMemory {
         }
     }
 
+    /// Gives each verdict from `time` on an attachment. A restoration then reads all of the session's verdicts.
+    pub(crate) fn require_attachments(&mut self, time: Timestamp) {
+        self.differences.require_attachments(time);
+    }
+
     /// Returns what to commit with the verdict of the request that ended at `time`.
     pub(super) fn take_attachment(&mut self, time: Timestamp) -> Option<Attachment> {
-        let (own_writes, stored_from) =
-            (self.own_values.take_unsaved(time), &mut self.differences.stored_from);
+        let own_writes = self.own_values.take_unsaved(time);
         let key_differences = self.key_differences.take_unsaved(time);
-        if !own_writes.is_empty() || !key_differences.is_empty() {
-            *stored_from = Some(stored_from.map_or(time, |first| first.min(time)));
+        let flags = SessionFlags {
+            has_uncovered_writes: self.has_uncovered_writes || !self.keys.is_empty(),
+            has_incomplete_recording: self.has_incomplete_recording,
+            has_skipped_write: self.has_skipped_write,
+        };
+        if !own_writes.is_empty() || !key_differences.is_empty() || flags != SessionFlags::default()
+        {
+            self.require_attachments(time);
         }
         let attachment = self.differences.take_attachment(time)?;
         Some(Attachment {
             sequence_offset: self.sequence_offset,
             own_writes,
             key_differences,
+            flags,
             ..attachment
         })
     }
@@ -299,6 +320,11 @@ impl SessionMemory {
         (shared, history): (&SharedRows, &ChangeHistory),
         mut attachments: Vec<Attachment>,
     ) {
+        for Attachment { flags, .. } in &attachments {
+            self.has_uncovered_writes |= flags.has_uncovered_writes;
+            self.has_incomplete_recording |= flags.has_incomplete_recording;
+            self.has_skipped_write |= flags.has_skipped_write;
+        }
         for write in attachments.iter_mut().flat_map(|it| it.own_writes.drain(..)) {
             self.own_values.restore_write(write, &mut self.identifiers.messages);
         }

@@ -14,7 +14,7 @@ use shadowtee_verdict::Side;
 
 use super::differences::{generates_key, is_expressible};
 use super::patch::{
-    Patch, Position, RowId, RowPatch, TableId, get_change, get_row_values, identify_row,
+    Backfill, Patch, Position, RowId, RowPatch, TableId, get_change, get_row_values, identify_row,
     identify_table,
 };
 use super::words::{list_request_texts, list_texts};
@@ -157,15 +157,23 @@ impl SharedRows {
     }
 
     /// Adds a difference of the candidate from another engine.
-    pub fn import_difference(&mut self, position: Position, difference: &RowDifference) {
+    pub fn import_difference(
+        &mut self,
+        position: Position,
+        difference: &RowDifference,
+        backfill: Backfill,
+    ) {
         let (change, patch) = (get_change(difference), &self.patches[Side::Candidate as usize]);
         let id = identify_row(change);
         if matches!(difference, RowDifference::Extra(_)) && generates_key(change) {
             self.conflicts.extend(patch.has_row(id).then_some(id));
         }
-        match self.is_conflict(id) || !is_expressible(difference) {
-            true => self.is_incomplete = true,
-            false => _ = self.add_difference(Side::Candidate, position, difference),
+        if self.is_conflict(id) || !is_expressible(difference) {
+            self.is_incomplete = true;
+        } else if self.patches[Side::Candidate as usize]
+            .add_logged_difference(position, difference, backfill)
+        {
+            self.index_row(change);
         }
     }
 
@@ -359,11 +367,15 @@ mod tests {
         let list_operations = |rows: &SharedRows| {
             rows.patches[Side::Candidate as usize].list_operations(&Patch::default(), position)
         };
-        rows.import_difference(position, &create_difference("", "1 0 first"));
+        rows.import_difference(position, &create_difference("", "1 0 first"), Backfill::None);
         let expected = list_operations(&rows);
         assert_eq!((expected.len(), rows.is_incomplete), (1, false));
-        rows.import_difference(position, &create_difference("", "1 0 second"));
-        rows.import_difference(position, &create_difference("1 0 second", "1 5 second"));
+        rows.import_difference(position, &create_difference("", "1 0 second"), Backfill::None);
+        rows.import_difference(
+            position,
+            &create_difference("1 0 second", "1 5 second"),
+            Backfill::None,
+        );
         assert_eq!(list_operations(&rows), expected);
         assert!(rows.is_incomplete);
     }

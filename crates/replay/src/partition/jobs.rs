@@ -29,7 +29,7 @@ impl Partition {
     ) -> Result<RequestResult, ReplayError> {
         let (header, detector) = (job.request.record.header, &self.poison_detector);
         if detector.borrow().is_poison(header.id) {
-            job.session.has_gap.set(true);
+            job.session.record_drop(header.timestamp);
             if let Some(side @ Side::Candidate) = detector.borrow().get_crashing_side(header.id) {
                 self.context.count_crash(side);
             }
@@ -100,7 +100,7 @@ impl Partition {
             subject = self.load_subject(&request).await?;
         }
         let Some(mut subject) = subject else {
-            session.has_gap.set(true);
+            session.record_drop(request.timestamp());
             return Ok(Err(DropReason::Unreplayable));
         };
         let mut has_states = engine.wait_for_states(&subject).await?;
@@ -122,7 +122,9 @@ impl Partition {
             has_states = engine.wait_for_states(&subject).await?;
         }
         subject.following_engine = has_states.then(|| engine.clone());
-        history.retain(|earlier| !subject.poison_requests.contains(&earlier.record.header.id));
+        let is_poison =
+            |it: &mut RecordedRequest| subject.poison_requests.contains(&it.record.header.id);
+        history.extract_if(.., is_poison).for_each(|it| session.record_drop(it.timestamp()));
         if session.has_purged_requests.take()
             && !Box::pin(engine.covers_purged_requests(&history)).await?
         {
@@ -170,7 +172,7 @@ impl Partition {
                     self.notices.borrow_mut().add_request(header, compared.attachment.clone());
                 }
             }
-            Err(_) => session.has_gap.set(true),
+            Err(_) => session.record_drop(request.timestamp()),
         }
         engine.start_race_checks(subject, session.generation.clone());
         Ok(result)

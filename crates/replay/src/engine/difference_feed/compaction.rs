@@ -13,7 +13,7 @@ fn is_insert(dated: &DatedDifference) -> bool {
     matches!(&dated.difference, RowDifference::Extra(change) if change.operation == RowOperation::Insert)
 }
 
-/// Returns the last of the `differences` of one row with the fold of the others, and the row's insert.
+/// Returns the last of the `differences` of one row with the fold of the others, and the first.
 fn fold_row(mut differences: Vec<(usize, DatedDifference)>) -> Vec<(usize, DatedDifference)> {
     // Each engine resolves a reference, or a key that two sessions have drawn, for itself.
     let is_conflict =
@@ -34,8 +34,8 @@ fn fold_row(mut differences: Vec<(usize, DatedDifference)>) -> Vec<(usize, Dated
         return Vec::new();
     }
     last.1.base = last.1.base.or((!differences.is_empty()).then_some(base));
-    // A migration may have its own version of an inserted row.
-    differences.truncate(differences.first().is_some_and(|it| is_insert(&it.1)).into());
+    // A migration may have its own version of an inserted row, and of the values that the fold is relative to.
+    differences.truncate(1);
     differences.push(last);
     differences
 }

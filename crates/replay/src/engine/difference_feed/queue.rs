@@ -4,14 +4,14 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::{Rc, Weak};
 
+use foldhash::HashMap;
 use shadowtee_capture::{CaptureId, Timestamp};
 use shadowtee_diff::RowDifference;
 use shadowtee_state::ChangeHistory;
 
 use crate::engine::differences::{Attachment, DatedDifference, generates_key, place_differences};
-use crate::engine::patch::get_change;
+use crate::engine::patch::{get_change, identify_row};
 use crate::engine::production::include_last_transaction;
-use crate::engine::restoration::may_be_backfilled;
 use crate::engine::shared_rows::SharedRows;
 
 /// A partition's attempt numbers its differences from a random origin on, and has fewer than this.
@@ -57,8 +57,9 @@ impl DifferenceQueue {
         if matches!(&dated.difference, RowDifference::Extra(change) if generates_key(change)) {
             self.sequence_offset = self.sequence_offset.max(sequence_offset);
         }
-        let is_resolved =
-            dated.references.is_empty() && !may_be_backfilled(&dated, self.snapshot_time);
+        let is_resolved = dated.references.is_empty()
+            && dated.first_difference.is_none()
+            && dated.date.get_time() > self.snapshot_time;
         let key = self.create_key(&dated);
         if is_resolved { &mut self.differences } else { &mut self.unresolved }.insert(key, dated);
     }
@@ -109,7 +110,14 @@ impl DifferenceQueue {
             (checkpoint.checkpoint_time, checkpoint.is_incomplete);
         self.remove_differences(|time| Some(time) <= checkpoint.checkpoint_time);
         self.logged_keys.extend(checkpoint.resolved_keys);
-        for dated in checkpoint.differences {
+        let mut first_differences = HashMap::default();
+        for mut dated in checkpoint.differences {
+            let id = identify_row(get_change(&dated.difference));
+            if dated.base.is_some() {
+                dated.first_difference = first_differences.remove(&id);
+            } else if dated.date.get_time() <= self.snapshot_time {
+                first_differences.entry(id).or_insert_with(|| Box::new(dated.difference.clone()));
+            }
             self.add_difference(dated, checkpoint.sequence_offset);
         }
     }
@@ -134,7 +142,7 @@ impl DifferenceQueue {
             if let Some(base) = dated.base {
                 shared.import_base(get_change(&dated.difference), base);
             }
-            shared.import_difference(position, &dated.difference);
+            shared.import_difference(position, &dated.difference, dated.backfill);
         }
         if history.has_ended() {
             self.remove_differences(|time| time > last_time);
@@ -188,5 +196,40 @@ impl PartitionDifferences {
     pub fn remove_committed(&mut self, cursor: Timestamp) {
         self.committed_through = cursor;
         while self.uncommitted.pop_front_if(|entry| entry.0 <= cursor).is_some() {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use shadowtee_database::ChangeLogDescription;
+
+    use super::*;
+    use crate::engine::differences::Date;
+    use crate::engine::fixtures::create_change;
+
+    #[test]
+    fn only_an_insert_with_a_generated_key_raises_the_sequence_offset() {
+        let (mut queue, mut shared) = (DifferenceQueue::default(), SharedRows::default());
+        let history = ChangeHistory::new(Timestamp(9), Some(&ChangeLogDescription::default()));
+        let inserts = [("1 0 a", true, 7), ("2 0 b", true, 1), ("3 0 c", false, 9)];
+        for (row, is_generated, sequence_offset) in inserts {
+            let mut change = create_change("", row);
+            Arc::make_mut(&mut change.table).columns[0].is_generated = is_generated;
+            let dated = DatedDifference::new(
+                Date::Commit(Timestamp(1)),
+                RowDifference::Extra(change),
+                true,
+            );
+            let differences = vec![DatedDifference { origin: ORIGIN_COUNT, ..dated }];
+            queue.add_attachment(Attachment {
+                differences,
+                sequence_offset,
+                ..Attachment::default()
+            });
+            queue.import_differences(&mut shared, &history, Timestamp(9));
+            assert_eq!((shared.sequence_offset, shared.is_incomplete), (7, false), "{row}");
+        }
     }
 }

@@ -12,7 +12,7 @@ use crate::engine::keys::KeyDifference;
 use crate::engine::own_identifiers::OwnWrite;
 use crate::engine::patch::mark_counter_columns;
 
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 /// The log refuses a commit above 48 MiB, and a commit also has up to 4 MiB of other requests.
 const MAX_ATTACHMENT_BYTES: usize = 32 << 20;
 const COMPRESSION_LEVEL: i32 = 1;
@@ -37,6 +37,19 @@ pub(crate) struct Attachment {
     /// It follows the other fields from version 3 on.
     #[serde(skip)]
     pub(in crate::engine) key_differences: Vec<KeyDifference>,
+    /// It follows `key_differences` from version 4 on.
+    #[serde(skip)]
+    pub(in crate::engine) flags: SessionFlags,
+}
+
+/// What has happened to a session through one of its requests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::engine) struct SessionFlags {
+    /// Whether it has written to Redis, or to a table that the change log does not cover.
+    pub has_uncovered_writes: bool,
+    /// These two are as in `SessionMemory`.
+    pub has_incomplete_recording: bool,
+    pub has_skipped_write: bool,
 }
 
 #[derive(Deserialize)]
@@ -76,6 +89,7 @@ impl Attachment {
         self.partial_requests.extend(later.partial_requests);
         self.sequence_offset = self.sequence_offset.max(later.sequence_offset);
         self.is_incomplete |= later.is_incomplete;
+        self.flags = later.flags;
         self
     }
 
@@ -97,7 +111,7 @@ impl Attachment {
     /// Beyond `max_bytes`, it is incomplete. It then has only the shared differences, if those fit.
     fn serialize_within(mut self, max_bytes: usize) -> Vec<u8> {
         loop {
-            let plain = postcard::to_stdvec(&(&self, &self.key_differences))
+            let plain = postcard::to_stdvec(&(&self, &self.key_differences, self.flags))
                 .expect("a Vec takes every write");
             let mut bytes = vec![FORMAT_VERSION];
             bytes.extend(
@@ -127,6 +141,13 @@ impl Attachment {
             (1, rest) => postcard::from_bytes::<AttachmentV1>(rest).ok().map(Self::from),
             (2, rest) => postcard::from_bytes(&zstd::decode_all(rest).ok()?).ok(),
             (&FORMAT_VERSION, rest) => postcard::from_bytes(&zstd::decode_all(rest).ok()?)
+                .map(|(attachment, key_differences, flags)| Self {
+                    key_differences,
+                    flags,
+                    ..attachment
+                })
+                .ok(),
+            (3, rest) => postcard::from_bytes(&zstd::decode_all(rest).ok()?)
                 .map(|(attachment, key_differences)| Self { key_differences, ..attachment })
                 .ok(),
             _ => None,
@@ -181,10 +202,15 @@ mod tests {
         let old = Attachment::deserialize_bytes(VERSION_1).unwrap();
         let plain = postcard::to_stdvec(&old).unwrap();
         let version_2 = [vec![2], zstd::bulk::compress(&plain, 1).unwrap()].concat();
-        let bytes = old.clone().serialize_within(MAX_ATTACHMENT_BYTES);
+        // Its last field is an empty list.
+        let version_3 =
+            [vec![3], zstd::bulk::compress(&[plain, vec![0]].concat(), 1).unwrap()].concat();
+        let flags = SessionFlags { has_skipped_write: true, ..SessionFlags::default() };
+        let bytes = Attachment { flags, ..old }.serialize_within(MAX_ATTACHMENT_BYTES);
         assert_eq!(bytes[0], FORMAT_VERSION);
-        for attachment in
-            [VERSION_1, &version_2, &bytes].map(|it| Attachment::deserialize_bytes(it).unwrap())
+        assert_eq!(Attachment::deserialize_bytes(&bytes).unwrap().flags, flags);
+        for attachment in [VERSION_1, &version_2, &version_3, &bytes]
+            .map(|it| Attachment::deserialize_bytes(it).unwrap())
         {
             let [dated] = &attachment.differences[..] else { panic!("expected one difference") };
             assert_eq!(dated.difference, RowDifference::Extra(create_change("", "1 0 new")));

@@ -14,12 +14,13 @@ use shadowtee_verdict::Side;
 
 use crate::engine::commits::Counterparts;
 use crate::engine::pair::Execution;
-use crate::engine::patch::{RowPatch, get_change, identify_row, split_difference};
+use crate::engine::patch::{RowId, RowPatch, get_change, identify_row, split_difference};
 
 #[derive(Clone)]
 pub(in crate::engine) struct DelayedWrite {
     /// From its request's response to its commit.
     pub interval: Range<Timestamp>,
+    pub row_id: RowId,
     /// What undoes it.
     pub operations: Vec<PatchOperation>,
 }
@@ -76,7 +77,11 @@ pub(in crate::engine) fn list_delayed_writes(
             |change| {
                 let reversal = RowDifference::Extra(reverse_change(&change));
                 let operations = RowPatch::Equal.add_difference(&reversal).list_operations();
-                DelayedWrite { interval: response..response + delay, operations }
+                DelayedWrite {
+                    interval: response..response + delay,
+                    row_id: identify_row(&change),
+                    operations,
+                }
             },
         ));
     }

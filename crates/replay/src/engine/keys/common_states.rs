@@ -57,6 +57,22 @@ impl KeyView {
             .filter(move |key| !control.contains(key) && !self.common_states.contains_key(key))
     }
 
+    /// Iterates over the keys that the candidate alone has accessed in `activities`, and has neither found nor written.
+    pub fn list_missed_keys<'a>(
+        &'a self,
+        activities: &'a [KeyActivity; 2],
+    ) -> impl Iterator<Item = &'a StoreKey> {
+        let [candidate, control] = activities;
+        // Otherwise they are random names or arguments, which differ between equal versions too.
+        let has_further_access = candidate.accessed_keys.len() > control.accessed_keys.len();
+        let written_keys = foldhash::HashSet::from_iter(candidate.list_changes().map(|it| it.0));
+        self.list_candidate_keys(activities).filter(move |key| {
+            has_further_access
+                && !written_keys.contains(key)
+                && self.find_state(Side::Candidate, key).flatten().is_none()
+        })
+    }
+
     /// Lists the keys that the candidate alone has accessed in `activities`, and that it alone has written.
     pub fn list_cached_keys(&self, activities: &[KeyActivity; 2]) -> Vec<CachedKey> {
         let cached = self.list_candidate_keys(activities).filter_map(|key| {

@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use shadowtee_capture::Timestamp;
 use shadowtee_verdict::Side;
 
-use super::{KeyActivity, KeyChange, KeyLog, KeyState, SessionKeys, StoreKey};
+use super::{
+    KeyActivity, KeyChange, KeyLog, KeyState, KeyView, SessionKeys, StoreKey, estimate_state_size,
+};
 
 /// A larger key is not logged, so only a repetition of its session restores it.
 const MAX_LOGGED_KEY_BYTES: usize = 256 << 10;
@@ -20,7 +22,7 @@ pub(crate) struct KeyDifference {
     key: StoreKey,
     /// When production answered that request.
     pub time: Timestamp,
-    /// Indexed by side, and present for those that have written the key. Without any, the key's difference has ended.
+    /// Indexed by side, and absent for a control that has not written the key. Without any, the key's difference has ended.
     states: [Option<KeyState>; 2],
 }
 
@@ -32,12 +34,22 @@ pub(crate) struct KeyDifferences {
     unsaved: Vec<KeyDifference>,
 }
 
+impl KeyView {
+    /// Returns the candidate's state of `key`, which only the control of its session has written.
+    fn find_unwritten_state(&self, key: &StoreKey) -> Option<KeyState> {
+        self.find_state(Side::Candidate, key).or_else(|| {
+            Some(self.log.sides.borrow()[Side::Control as usize].keys.get(key)?.base.clone())
+        })
+    }
+}
+
 impl KeyDifferences {
     /// Takes account of the keys that `activities` have written, whose versions `keys` has. Their request ended at `time`.
-    /// `is_different` says whether its sides differ in a key by more than noise.
+    /// `view` is that request's. `is_different` says whether its sides differ in a key by more than noise.
     pub fn record_writes(
         &mut self,
         (keys, activities, time): (&SessionKeys, &[KeyActivity; 2], Timestamp),
+        view: &KeyView,
         is_different: impl Fn(&StoreKey) -> bool,
     ) {
         let changes = activities.iter().flat_map(|activity| &activity.changes);
@@ -48,11 +60,17 @@ impl KeyDifferences {
             if versions.iter().flatten().any(|version| version.order.0 > time) {
                 continue;
             }
-            let states = versions.each_ref().map(|it| Some(it.as_ref()?.state.clone()));
+            let [candidate, control] =
+                versions.each_ref().map(|it| Some(it.as_ref()?.state.clone()));
+            // A newer snapshot has production's write, also if the candidate has omitted it.
+            let states = [candidate.or_else(|| view.find_unwritten_state(&key)), control];
             let was_different = self.differences.contains_key(&key);
             let is_logged = states[0] != states[1]
                 && (was_different || is_different(&key))
-                && versions.iter().flatten().all(|it| it.byte_count <= MAX_LOGGED_KEY_BYTES);
+                && states
+                    .iter()
+                    .flatten()
+                    .all(|it| estimate_state_size(it) <= MAX_LOGGED_KEY_BYTES);
             if is_logged || was_different {
                 let states = if is_logged { states } else { Default::default() };
                 self.unsaved.push(KeyDifference { key, time, states });

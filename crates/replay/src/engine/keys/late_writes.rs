@@ -9,7 +9,7 @@ use shadowtee_capture::Timestamp;
 use shadowtee_redis::Key;
 use shadowtee_verdict::Side;
 
-use super::{KeyActivity, KeyState, KeyView, LateWrite, StoreKey, Version};
+use super::{KeyActivity, KeyChange, KeyState, KeyView, LateWrite, StoreKey, Version};
 
 /// A delay is measured in whole milliseconds.
 const DELAY_PRECISION: Duration = Duration::from_millis(1);
@@ -32,7 +32,48 @@ pub(in crate::engine) fn share_delays(activities: &mut [KeyActivity; 2]) {
     }
 }
 
+/// Iterates over the keys that only the candidate writes late in `activities`, each with its last write's delay.
+pub(in crate::engine) fn list_delayed_keys(
+    [candidate, control]: &[KeyActivity; 2],
+) -> impl Iterator<Item = (StoreKey, Duration)> {
+    candidate.list_changes().filter_map(|(key, change)| {
+        let delay = change.late_writes.last()?.delay;
+        control.find_change(&key)?.late_writes.is_empty().then_some((key, delay))
+    })
+}
+
 impl KeyActivity {
+    fn find_change(&self, key: &StoreKey) -> Option<&KeyChange> {
+        self.changes.iter().rfind(|it| (it.0, &it.1.key) == (key.0, &key.1)).map(|it| &it.1)
+    }
+
+    /// Gives the candidate in `activities` its `actual` state of `key` after `delay`, if only its value differs there.
+    /// Both are indexed by side.
+    pub fn add_overwrite(
+        activities: &mut [Self; 2],
+        actual: &[Self; 2],
+        key: &StoreKey,
+        delay: Duration,
+    ) {
+        let [[Some(old), Some(control)], [Some(new), Some(other_control)]] = [&*activities, actual]
+            .map(|sides| sides.each_ref().map(|it| Some(it.find_change(key)?.new_state.clone())))
+        else {
+            return;
+        };
+        let is_equal = |left: &KeyState, right: &KeyState| {
+            left.as_ref().map(|it| &it.value) == right.as_ref().map(|it| &it.value)
+        };
+        let mut changes = activities[Side::Candidate as usize].changes.iter_mut();
+        if is_equal(&control, &other_control)
+            && !is_equal(&old, &new)
+            && let Some((_, change)) = changes.rfind(|it| (it.0, &it.1.key) == (key.0, &key.1))
+        {
+            let delay = change.late_writes.last().map_or(delay, |last| last.delay.max(delay));
+            change.late_writes.push(LateWrite { delay, earlier_state: old });
+            change.new_state = new;
+        }
+    }
+
     /// Iterates over the keys that it has written, each with whether a write was late.
     pub fn list_written_keys(&self) -> impl Iterator<Item = ((usize, &Key), bool)> {
         self.changes.iter().map(|(index, it)| ((*index, &it.key), !it.late_writes.is_empty()))

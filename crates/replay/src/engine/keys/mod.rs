@@ -23,7 +23,7 @@ use shadowtee_verdict::Side;
 use tokio::sync::watch;
 
 pub(super) use self::differences::{KeyDifference, KeyDifferences};
-pub(super) use self::late_writes::share_delays;
+pub(super) use self::late_writes::{list_delayed_keys, share_delays};
 pub(super) use self::loader::KeyLoader;
 use self::replaced_versions::ReplacedVersions;
 use crate::instance::store::redis::{KeyChange, KeyState, LateWrite};
@@ -460,6 +460,10 @@ impl KeyView {
 }
 
 impl SessionKeys {
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.iter().all(HashMap::is_empty)
+    }
+
     /// Whether the session has written `key` on either side.
     pub(super) fn has_key(&self, key: &StoreKey) -> bool {
         self.0.iter().any(|versions| versions.contains_key(key))

@@ -7,8 +7,11 @@ use shadowtee_capture::{ColumnSchema, ColumnValue, RowChange, RowOperation, Tabl
 use shadowtee_diff::RowDifference;
 use shadowtee_state::{Assignment, PatchOperation};
 
+use super::get_change;
+
 /// The memory of one column of a patched row besides its text, which is mostly that of its schema.
 const COLUMN_OVERHEAD_BYTES: usize = 256;
+const ABSOLUTE_COUNT: i64 = 2;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(in crate::engine) struct Row {
@@ -37,8 +40,19 @@ pub(in crate::engine) enum RowPatch {
     Equal,
     /// Both have the row. Only the key is read from `Row`, whose table has all patched columns.
     Columns(Row, ColumnPatches),
-    /// The side has this many more copies of the row than production. With a key, that is 1 or -1.
+    /// The side has this many more copies of the row than production. With a key, that is 1 or -1. It is
+    /// [`ABSOLUTE_COUNT`] times that if a migration may or may not have inserted the row.
     Surplus(Row, i64),
+}
+
+/// Which of a write's values the engine's migration may have already, because it ran on rows with production's version
+/// of that write.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(in crate::engine) enum Backfill {
+    #[default]
+    None,
+    AddedColumns,
+    AddedTable,
 }
 
 /// Who made a change that the other did not make.
@@ -63,6 +77,21 @@ impl Row {
         values.map(to_key_value).collect()
     }
 
+    /// Returns the row after `change`, whose execution may have lacked another session's update.
+    fn apply_update(self, change: &RowChange) -> Self {
+        let mut row = Self::from_change(change);
+        for (index, (old, new)) in change.old_values.iter().zip(&mut row.values).enumerate() {
+            let name = &change.table.columns[index].name;
+            let Some(current) = self.find_column(name).map(|it| &self.values[it]) else { continue };
+            match parse_integer(current).zip(compute_increment(change, index)) {
+                Some((number, step)) => *new = Some((number + step).to_string()),
+                None if old == new => new.clone_from(current),
+                None => {}
+            }
+        }
+        row
+    }
+
     fn find_column(&self, name: &str) -> Option<usize> {
         self.table.columns.iter().position(|column| column.name == name)
     }
@@ -74,6 +103,12 @@ pub fn get_row_values(change: &RowChange) -> &[ColumnValue] {
 
 pub fn has_key(table: &TableSchema) -> bool {
     table.columns.iter().any(|column| column.is_key)
+}
+
+/// Whether each writer draws its own key for a row of `table`, instead of taking that from another row.
+pub fn has_drawn_key(table: &TableSchema) -> bool {
+    let mut keys = table.columns.iter().filter(|column| column.is_key);
+    keys.any(|it| it.is_generated || it.type_name == "uuid" && !it.is_foreign_key)
 }
 
 fn parse_integer(value: &ColumnValue) -> Option<i128> {
@@ -283,12 +318,60 @@ impl RowPatch {
         }
     }
 
+    /// Returns a patch that gives the values of `backfill` whatever a migration has written to them. `difference` is
+    /// the first that it has if `is_first`, and otherwise the last.
+    pub fn make_absolute(
+        self,
+        backfill: Backfill,
+        difference: &RowDifference,
+        is_first: bool,
+    ) -> Self {
+        let change = get_change(difference);
+        let is_added = |name: &str| match (backfill, difference) {
+            (Backfill::AddedColumns, RowDifference::Columns { control, .. }) => {
+                control.table.columns.iter().all(|column| column.name != name)
+            }
+            _ => backfill == Backfill::AddedTable,
+        };
+        match self {
+            Self::Columns(row, mut columns) => {
+                for (name, patch) in columns.0.iter_mut().filter(|it| is_added(&it.0)) {
+                    let index = change.table.columns.iter().position(|it| it.name == *name);
+                    let values = if is_first { &change.old_values } else { &change.new_values };
+                    *patch =
+                        ColumnPatch::Added(match (&*patch, index.and_then(|it| values.get(it))) {
+                            (ColumnPatch::Replace { side, .. }, _) => side.clone(),
+                            (ColumnPatch::Increment(_), Some(value)) => {
+                                add_increment(value.clone(), Some(patch.clone()), is_first.into())
+                            }
+                            _ => continue,
+                        });
+                }
+                Self::Columns(row, columns)
+            }
+            Self::Surplus(row, count)
+                if backfill == Backfill::AddedTable
+                    && has_key(&row.table)
+                    && !has_drawn_key(&row.table) =>
+            {
+                Self::Surplus(row, count.signum() * ABSOLUTE_COUNT)
+            }
+            patch => patch,
+        }
+    }
+
     fn add_change(self, writer: Writer, change: &RowChange) -> Self {
         let (row, sign) = (Row::from_change(change), writer as i64);
         match (change.operation, self) {
             (operation, Self::Surplus(_, count)) if !has_key(&change.table) => {
                 let step = if operation == RowOperation::Delete { -sign } else { sign };
                 Self::Surplus(row, count + step)
+            }
+            (RowOperation::Insert, Self::Surplus(_, count)) if count.abs() == ABSOLUTE_COUNT => {
+                Self::Surplus(row, sign * ABSOLUTE_COUNT)
+            }
+            (RowOperation::Delete, Self::Surplus(_, count)) if count.abs() == ABSOLUTE_COUNT => {
+                Self::Surplus(row, -sign * ABSOLUTE_COUNT)
             }
             (RowOperation::Insert, Self::Surplus(other, count)) if count == -sign => {
                 let [production, side] =
@@ -302,7 +385,9 @@ impl RowPatch {
                 Self::Surplus(columns.convert_row(writer, row), -sign)
             }
             (RowOperation::Delete, _) => Self::Surplus(row, -sign),
-            (_, Self::Surplus(_, count)) if count == sign => Self::Surplus(row, count),
+            (_, Self::Surplus(old, count)) if count.signum() == sign => {
+                Self::Surplus(old.apply_update(change), count)
+            }
             (_, patch) => {
                 let (row, mut columns) = match patch {
                     Self::Columns(key, columns) if writer == Writer::Production => (key, columns),
@@ -358,11 +443,13 @@ impl RowPatch {
             }
             Self::Surplus(row, count) => {
                 let Row { table, values } = row.clone();
+                let operation_count =
+                    if has_key(&table) { 1 } else { count.unsigned_abs() as usize };
                 let operation = match *count > 0 {
                     true => PatchOperation::Upsert { table, values },
                     false => PatchOperation::Delete { table, old_values: values },
                 };
-                vec![operation; count.unsigned_abs() as usize]
+                vec![operation; operation_count]
             }
         }
     }

@@ -5,11 +5,12 @@ use std::rc::Rc;
 use shadowtee_diff::RowDifference;
 
 use super::Position;
-use super::row::RowPatch;
+use super::row::{Backfill, RowPatch};
 
 struct Version {
     position: Position,
     difference: Rc<RowDifference>,
+    backfill: Backfill,
     /// The fold through `difference`.
     patch: RowPatch,
     previous: Option<Rc<Self>>,
@@ -75,25 +76,39 @@ impl RowHistory {
         (self.base, self.newest) = (Rc::new(patch), None);
     }
 
-    fn push_version(&mut self, position: Position, difference: Rc<RowDifference>) {
+    fn push_version(
+        &mut self,
+        position: Position,
+        difference: Rc<RowDifference>,
+        backfill: Backfill,
+    ) {
         let patch = self.get_patch(position).clone().add_difference(&difference);
+        let patch = patch.make_absolute(backfill, &difference, false);
         let previous = self.newest.take();
-        self.newest = Some(Rc::new(Version { position, difference, patch, previous }));
+        self.newest = Some(Rc::new(Version { position, difference, backfill, patch, previous }));
     }
 
     /// Removes the versions after `position`, calls `edit`, and adds their differences again.
     fn edit_at(&mut self, position: Position, edit: impl FnOnce(&mut Self)) {
         let later = self.list_versions().take_while(|version| version.position > position);
-        let later = Vec::from_iter(later.map(|it| (it.position, it.difference.clone())));
+        let later =
+            Vec::from_iter(later.map(|it| (it.position, it.difference.clone(), it.backfill)));
         self.newest = self.find_version(position).cloned();
         edit(self);
-        for (position, difference) in later.into_iter().rev() {
-            self.push_version(position, difference);
+        for (position, difference, backfill) in later.into_iter().rev() {
+            self.push_version(position, difference, backfill);
         }
     }
 
-    pub fn add_difference(&mut self, position: Position, difference: &RowDifference) {
-        self.edit_at(position, |row| row.push_version(position, Rc::new(difference.clone())));
+    pub fn add_difference(
+        &mut self,
+        position: Position,
+        difference: &RowDifference,
+        backfill: Backfill,
+    ) {
+        self.edit_at(position, |row| {
+            row.push_version(position, Rc::new(difference.clone()), backfill)
+        });
     }
 
     /// Removes the versions that no execution from `horizon` on needs.

@@ -249,3 +249,50 @@ fn a_copy_of_a_hot_row_keeps_its_versions_in_any_order_of_arrival() {
     assert_eq!(read_row(&patch, count - 10), "1 99990 new");
     assert_eq!(read_row(&patch, count - 9), "1 99992 new");
 }
+
+#[test]
+fn an_update_of_an_inserted_row_keeps_what_its_execution_lacked() {
+    let mut patch = Patch::default();
+    for (old, new) in [("", "1 1 new"), ("1 1 new", "1 2 paid"), ("1 1 new", "1 2 new")] {
+        let difference = mark_counter(RowDifference::Extra(create_change(old, new)));
+        patch.add_difference(to_position(1), &difference);
+    }
+    assert_eq!(apply_operations("", list_operations(&patch, 1)), "1 3 paid");
+}
+
+#[test]
+fn writes_before_a_generation_leave_the_same_row_whether_or_not_its_migration_has_them() {
+    let sequences: [&[&str]; 5] = [
+        &["1 0 new", "1 1 new", "1 2 new", "1 3 new"],
+        &["1 0 open", "1 0 closed", "1 0 open"],
+        &["1 0 open", "", "1 0 open"],
+        &["", "1 0 open", ""],
+        &["", "1 0 open", "1 1 open", "1 1 closed"],
+    ];
+    for rows in sequences {
+        let differences = rows.array_windows().map(|[old, new]| create_change(old, new));
+        let differences = Vec::from_iter(differences.map(RowDifference::Extra).map(mark_counter));
+        for older_count in 0..rows.len() {
+            let mut patch = Patch::default();
+            // A slower partition's differences arrive after later ones.
+            for (index, difference) in differences.iter().enumerate().rev() {
+                let backfill =
+                    if index < older_count { Backfill::AddedTable } else { Backfill::None };
+                patch.add_logged_difference(to_position(index + 1), difference, backfill);
+            }
+            for migrated in [rows[0], rows[older_count]] {
+                let actual = apply_operations(migrated, list_operations(&patch, rows.len()));
+                assert_eq!(actual, rows[rows.len() - 1], "{rows:?} on {migrated:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_compacted_counter_is_its_first_old_value_plus_all_increments() {
+    // The second execution has lacked the first one's increment.
+    let difference = mark_counter(RowDifference::Extra(create_change("1 5 new", "1 6 new")));
+    let base = RowPatch::Equal.add_difference(&difference).add_difference(&difference);
+    let operations = base.make_absolute(Backfill::AddedTable, &difference, true).list_operations();
+    assert_eq!(apply_operations("1 6 new", operations), "1 7 new");
+}

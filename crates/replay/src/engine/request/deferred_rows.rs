@@ -23,7 +23,7 @@ use crate::engine::pool::AllowedHistory;
 use crate::engine::search::View;
 use crate::engine::shared_rows::Selection;
 use crate::engine::window::WindowPlan;
-use crate::engine::{Engine, SessionMemory};
+use crate::engine::{Engine, PendingGuard, SessionMemory};
 use crate::routes::hash_value;
 use crate::subject::Subject;
 
@@ -61,6 +61,8 @@ pub(super) struct DeferredCheck {
     added_value_hash: u64,
     /// Whether the differences of a further execution can replace those that it has left.
     is_replaceable: bool,
+    /// Present if it has such differences. The checks of its session's later requests wait for it.
+    _write_guard: Option<PendingGuard>,
     late_shapes: LateShapes,
     discontinuity: Option<InconclusiveReason>,
     /// Whether the check has added differences, which the other partitions get only with the verdict's attachment.
@@ -72,7 +74,10 @@ pub(super) struct DeferredCheck {
 
 /// Iterates over the indexes of the columns that the candidate's `row` has and the control's table lacks. Returns
 /// `None` if the control has not written that table.
-fn list_added_columns(round: &Round, row: &RowChange) -> Option<impl Iterator<Item = usize>> {
+pub(super) fn list_added_columns(
+    round: &Round,
+    row: &RowChange,
+) -> Option<impl Iterator<Item = usize>> {
     let id = identify_table(&row.table);
     let original = round.control.list_rows().find(|it| identify_table(&it.table) == id)?;
     let is_added = |&index: &usize| {
@@ -204,6 +209,11 @@ impl<'a> RequestReplay<'a> {
             self.continuation.map(|_| self.deferrals).filter(|&it| it != Deferrals::default())?;
         let round = &best.execution.round;
         let fields = self.engine.context.comparator.list_side_differences(round);
+        let is_replaceable = fields.is_empty() && has_replaceable_differences(round);
+        let write_guard =
+            (is_replaceable && round.candidate.list_rows().next().is_some()).then(|| {
+                self.session.borrow().unchecked.add_request(&self.subject.request.record.header)
+            });
         Some(Box::new(DeferredCheck {
             deferrals,
             session: self.session.clone(),
@@ -214,7 +224,8 @@ impl<'a> RequestReplay<'a> {
             tables: best.execution.list_read_tables(),
             reads: best.execution.list_reads(),
             rating: self.rate_outcome(best),
-            is_replaceable: fields.is_empty() && has_replaceable_differences(round),
+            is_replaceable,
+            _write_guard: write_guard,
             fields,
             added_value_hash: hash_added_values(round),
             late_shapes: best.execution.list_late_shapes(),
@@ -266,6 +277,8 @@ impl Engine {
             if !feed.wait_until_finished(subject.get_start()).await {
                 subject.has_missed_writes.set(true);
             }
+            let unchecked = check.session.borrow().unchecked.clone();
+            self.wait_for_writes(subject, unchecked.wait_for_earlier(subject.get_end())).await;
             self.check_diverged_ids(check.tables.iter().copied())?;
             has_further_rows = true;
         }

@@ -114,7 +114,8 @@ impl RequestReplay<'_> {
         best: &Outcome,
     ) -> Result<(), ReplayError> {
         let (comparator, activities) = (&self.engine.context.comparator, &best.execution.keys);
-        if rounds.get_verdict(comparator) != VerdictKind::Mismatch {
+        if rounds.get_verdict(comparator) != VerdictKind::Mismatch || rounds.is_accepted(comparator)
+        {
             return Ok(());
         }
         let is_needed = async |keys: &KeyView| {

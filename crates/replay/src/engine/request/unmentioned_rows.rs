@@ -16,7 +16,7 @@ use crate::engine::pool::AllowedHistory;
 use crate::engine::shared_rows::Selection;
 
 /// Returns another value for `column` than `value`. Where it can, it keeps unique values unique.
-fn alter_value(column: &ColumnSchema, value: &ColumnValue) -> Option<String> {
+pub(super) fn alter_value(column: &ColumnSchema, value: &ColumnValue) -> Option<String> {
     let substitutes = list_substitutes(column)?;
     let text = value.as_deref().unwrap_or_default();
     let is_text = column.type_name == "text" || column.type_name.starts_with("character");

@@ -9,6 +9,7 @@ use shadowtee_diff::{EffectSelection, Round, RowDifference};
 use shadowtee_state::BranchSpec;
 use shadowtee_verdict::Side;
 
+use super::overwrites::Overwrite;
 use super::{Outcome, RequestReplay};
 use crate::ReplayError;
 use crate::engine::SessionMemory;
@@ -28,6 +29,7 @@ pub(in crate::engine) struct WriteDetails {
     truncated_rows: [OnceCell<HashMap<TableId, Vec<RowChange>>>; 2],
     /// Each with the index of its counterpart in the control's effects.
     applied_transactions: OnceCell<Vec<(usize, AppliedTransaction)>>,
+    pub(super) overwrites: Vec<Overwrite>,
 }
 
 impl Outcome {

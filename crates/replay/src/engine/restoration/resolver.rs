@@ -17,7 +17,8 @@ use crate::engine::differences::references::{
     References, RowReference, Source, find_key, is_identifier, is_stable, visit_row, visit_values,
 };
 use crate::engine::patch::{
-    RowId, TableId, get_change, get_row_values, identify_row, identify_table,
+    Backfill, RowId, TableId, get_change, get_row_values, has_drawn_key, identify_row,
+    identify_table,
 };
 use crate::engine::production::ProductionState;
 use crate::routes::hash_value;
@@ -59,12 +60,26 @@ fn find_inserted_key(change: &RowChange) -> Option<&String> {
 
 /// Whether the migration of the generation at `snapshot_time` may have written its own version of the row that `dated`
 /// inserts. That has another key.
-pub(in crate::engine) fn may_be_backfilled(
-    dated: &DatedDifference,
-    snapshot_time: Timestamp,
-) -> bool {
+fn may_be_backfilled(dated: &DatedDifference, snapshot_time: Timestamp) -> bool {
     matches!(&dated.difference, RowDifference::Extra(change) if find_inserted_key(change).is_some())
         && dated.date.get_time() <= snapshot_time
+}
+
+/// A write before the generation must leave its values, whether or not that generation's migration has them already.
+fn mark_backfill(production: &ProductionState, dated: &mut DatedDifference) {
+    let precedes_generation =
+        production.generation.as_ref().is_some_and(|it| dated.date.get_time() <= it.timestamp);
+    if !precedes_generation && dated.first_difference.is_none() {
+        return;
+    }
+    dated.backfill = match production.has_table(Side::Control, &get_change(&dated.difference).table)
+    {
+        true => Backfill::AddedColumns,
+        false => Backfill::AddedTable,
+    };
+    if let Some(first) = dated.first_difference.take() {
+        dated.base = dated.base.take().map(|base| base.make_absolute(dated.backfill, &first, true));
+    }
 }
 
 impl Resolver {
@@ -129,6 +144,7 @@ impl Resolver {
             }
         }
         self.remove_backfilled_rows(production, differences).await?;
+        differences.iter_mut().for_each(|dated| mark_backfill(production, dated));
         Ok(keys)
     }
 
@@ -306,9 +322,7 @@ impl Resolver {
             let (key, is_selected) =
                 (find_key(table).unwrap_or_default(), |index| is_stable(&table.columns[index]));
             // With a key that is taken from another row, the insert replaces the migration's row.
-            if table.columns[key].is_generated
-                || table.columns[key].type_name == "uuid" && !table.columns[key].is_foreign_key
-            {
+            if has_drawn_key(table) {
                 let reference =
                     RowReference::new(Source::Migration, (table, new_values), key, is_selected);
                 references.push(RowReference { id, aliases: Vec::new(), ..reference });

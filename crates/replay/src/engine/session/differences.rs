@@ -96,7 +96,7 @@ impl SessionDifferences {
         if let Some(base) = &dated.base {
             self.patch.set_row(id, base.clone());
         }
-        let is_added = self.patch.add_difference(position, difference);
+        let is_added = self.patch.add_logged_difference(position, difference, dated.backfill);
         self.private_rows.extend((is_added && !dated.is_shared).then_some(id));
         if matches!(difference, RowDifference::Extra(_)) && change.operation == RowOperation::Insert
         {
@@ -169,13 +169,17 @@ impl SessionDifferences {
         self.insertion_times.retain(|&id, _| self.patch.has_row(id));
     }
 
+    pub fn require_attachments(&mut self, time: Timestamp) {
+        self.stored_from = Some(self.stored_from.map_or(time, |first| first.min(time)));
+    }
+
     /// Returns what to commit with the verdict of the request that ended at `time`. A further call for that request
     /// returns only the differences that were added since.
     pub fn take_attachment(&mut self, time: Timestamp) -> Option<Attachment> {
         let partial_requests =
             Vec::from_iter(self.partial_requests.get(&time).map(|&it| (time, it)));
         if self.is_incomplete || !self.unsaved.is_empty() || !partial_requests.is_empty() {
-            self.stored_from = Some(self.stored_from.map_or(time, |first| first.min(time)));
+            self.require_attachments(time);
         }
         let differences = self.unsaved.extract_if(.., |entry| entry.0 <= time);
         let differences = differences.map(|entry| entry.1).collect();
