@@ -9,8 +9,8 @@ use shadowtee_masking::{
 };
 
 use super::classify::{
-    CATALOG_BOOLEAN, CATALOG_NAME, CLEARED_BOOLEAN, CONSTRAINED, COUNTRY, GRAPHQL_DOCUMENT,
-    IDENTIFIER, REFERENCE, SETTING, UNKNOWN_SUBJECT,
+    CATALOG_BOOLEAN, CATALOG_NAME, CLEARED_BOOLEAN, CONSTRAINED, COUNTRY, FOREIGN_KEY,
+    GRAPHQL_DOCUMENT, IDENTIFIER, REFERENCE, SETTING, UNKNOWN_SUBJECT,
 };
 use super::draft::{Draft, Field};
 use super::reference_data::may_be_secret;
@@ -251,7 +251,37 @@ impl Draft {
             };
             (*kind, Reverse((count_values(|field| field.is_received()), count_values(|_| true))))
         });
+        self.add_joined_identifiers(&mut decisions);
         decisions
+    }
+
+    /// Adds to each decision on identifiers the kept ones that are joined with its fields, and have no decision.
+    fn add_joined_identifiers(&self, decisions: &mut [Decision]) {
+        let mut undecided = BTreeSet::from_iter(self.summaries.keys().filter(|field| {
+            [IDENTIFIER, FOREIGN_KEY].contains(&self.suggestions[field])
+                && self.is_selectable(field)
+                && decisions.iter().all(|decision| !decision.fields.contains(field))
+        }));
+        for decision in decisions.iter_mut().filter(|it| it.kind == DecisionKind::KeptIdentifier) {
+            loop {
+                // These are the joins that tokenizing the decision would break.
+                let joins = self.joins.list_broken_joins(|field| match field {
+                    _ if decision.fields.contains(field) => Action::Tokenize,
+                    _ if undecided.contains(field) => Action::Keep,
+                    _ => Action::Redact,
+                });
+                let foreign_keys = self.foreign_keys.iter();
+                let keys =
+                    foreign_keys.filter(|pair| pair.iter().any(|it| decision.fields.contains(it)));
+                let joined = joins.iter().map(|join| join.kept).chain(keys.flatten());
+                let fields =
+                    Vec::from_iter(joined.filter(|field| undecided.remove(field)).cloned());
+                if fields.is_empty() {
+                    break;
+                }
+                decision.fields.extend(fields);
+            }
+        }
     }
 }
 
