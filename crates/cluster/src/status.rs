@@ -29,6 +29,9 @@ pub struct ClusterStatus {
     pub agents: Vec<NodeStatus<AgentHeartbeat>>,
     /// Each worker that has reported to this leader.
     pub workers: Vec<NodeStatus<WorkerHeartbeat>>,
+    /// The [name](crate::SnapshotCandidacy::name) of each snapshot node that is running, active or not.
+    #[serde(default)]
+    pub snapshot_nodes: Vec<String>,
     /// The progress of each running run. Empty unless every shard has a leader.
     #[serde(default)]
     pub runs: Vec<RunProgress>,

@@ -107,6 +107,13 @@ impl SnapshotElection {
         })
     }
 
+    /// Lists the names of the nodes that are running.
+    pub fn list_running_names(&self, now: Instant) -> Vec<String> {
+        let running =
+            self.0.values().filter(|it| it.is_running() && now - it.heard_at < HEARTBEAT_TIMEOUT);
+        running.filter_map(|it| Some(it.heartbeat.candidacy.as_ref()?.name.clone())).collect()
+    }
+
     /// Returns the problems that the nodes other than `current` have reported recently.
     pub fn list_standby_problems(
         &self,

@@ -102,6 +102,7 @@ impl Controller {
             runs.iter().any(|run| needs_snapshot_node(run, &self.config, has_node_run));
         let (registry, now) = (self.registry.lock(), Instant::now());
         let mut status = ClusterStatus {
+            snapshot_nodes: registry.snapshot_election.list_running_names(now),
             controller: self.name.clone(),
             settings_version,
             fingerprint,

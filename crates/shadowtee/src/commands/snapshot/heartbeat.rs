@@ -69,12 +69,17 @@ pub struct Heartbeats {
     reply: Arc<watch::Sender<Reply>>,
 }
 
+/// Returns the name under which the controllers know a snapshot node on this host that uses `data_directory`.
+pub fn format_node_name(data_directory: &Path) -> std::io::Result<String> {
+    let (hostname, path) =
+        (std::fs::read_to_string(HOSTNAME_PATH)?, data_directory.canonicalize()?);
+    Ok(format!("{}:{}", hostname.trim(), path.display()))
+}
+
 impl Heartbeats {
     /// Makes this process a candidate. It must have the serving lock of the store in `data_directory`.
     pub fn apply_for_assignment(&self, data_directory: &Path) -> std::io::Result<()> {
-        let (hostname, path) =
-            (std::fs::read_to_string(HOSTNAME_PATH)?, data_directory.canonicalize()?);
-        let name = format!("{}:{}", hostname.trim(), path.display());
+        let name = format_node_name(data_directory)?;
         self.candidacy.send_replace(Some(SnapshotCandidacy { name, ..Default::default() }));
         Ok(())
     }

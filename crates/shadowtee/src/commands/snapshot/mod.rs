@@ -24,6 +24,7 @@ use shadowtee_snapshot::{
 };
 
 pub use self::create::wait_for_cut;
+pub use self::heartbeat::format_node_name;
 use self::unlisted::Inventory;
 use super::options::{Admin, ConfigOption};
 use super::output::{print_json, print_table};

@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
+use shadowtee_cluster::ControllerClient;
 use shadowtee_config::{Config, DatabaseConfig};
 use shadowtee_database::SnapshotStore;
 use shadowtee_log::{LogClient, SpanStore, StoreUse};
@@ -22,8 +23,9 @@ use super::calibrate::list_abandoned_directories;
 use super::doctor::find_listening_address;
 use super::options::ConfigOption;
 use super::output::{print_json, print_table};
+use super::snapshot::format_node_name;
 
-/// Log nodes that do not answer within this time are taken to be stopped.
+/// Log nodes and controllers that do not answer within this time are taken to be stopped.
 const LOG_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Removes this host's captures, verdicts, snapshots, overlays and replication slot, and lists what it removed.
@@ -75,6 +77,9 @@ async fn find_slots(config: &Config, removes: bool) -> anyhow::Result<Vec<String
     for database in shadowtee_snapshot::list_source_servers(section).iter().flatten() {
         let store = store.for_database(database.name.as_deref());
         if store.may_have_slot() {
+            if removes {
+                check_other_nodes(config, &store, database).await?;
+            }
             names.extend(find_slot(&store, database, removes).await?);
         }
     }
@@ -83,6 +88,34 @@ async fn find_slots(config: &Config, removes: bool) -> anyhow::Result<Vec<String
         result.context("nothing is removed from this host")?;
     }
     Ok(names)
+}
+
+/// Fails if production has the slot of `database`, and the controller knows of a running snapshot node that may take it over.
+async fn check_other_nodes(
+    config: &Config,
+    store: &SnapshotStore,
+    database: &DatabaseConfig,
+) -> anyhow::Result<()> {
+    let addresses = config.controllers.values().map(|node| node.address.as_str());
+    let transport = Transport::new(Role::Admin, config.cluster.credentials_directory.as_deref());
+    let (Ok(transport), Some(_)) = (transport, find_listening_address(addresses).await) else {
+        return Ok(());
+    };
+    let controller = ControllerClient::new(config, &transport);
+    let Ok(Ok(status)) = tokio::time::timeout(LOG_TIMEOUT, controller.get_status()).await else {
+        return Ok(());
+    };
+    let (own_name, slot_name) =
+        (format_node_name(&config.cluster.data_directory)?, store.read_slot_name(database)?);
+    if let Some(name) = status.snapshot_nodes.iter().find(|name| **name != own_name)
+        && let Ok(true) = shadowtee_snapshot::has_slot(database, &slot_name).await
+    {
+        bail!(
+            "nothing is removed, because the snapshot node {name} needs the replication slot \
+             {slot_name}: wait until it has taken over, or stop it"
+        );
+    }
+    Ok(())
 }
 
 /// Whether production's slots or the log nodes show that another host has written the change log since this one.
