@@ -62,16 +62,20 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | AUDIT-6, in part | After a change that the migrated schema refuses, as for a rename or a `CHECK`, the requests that use its table run on the snapshot, and all requests if the migration adds a trigger. A regression in a read that needs production's later rows can then match, as it can without a change log, where other sessions' inserts, counters and times are not shared. | `replay/wrong_read_of_refused_row_matches.py` |
 | RACE-1, in part | The race check samples pairs in one partition. On a route with under 243 pairs, a race without a timer, call, statement or Redis write in its window must occur in a fifth of simultaneous overlaps. |  |
 | M10, in part | A choice that is fixed for less than about a fifth of the requests can be missed. That share is estimated from the threshold, not measured. Requests before a finding stay matches. | `comparison/choice_fixed_for_few_requests_matches.py` |
-| VALUE-2, MUTANT-16, in part | A code from too few values without a constant first or last character shows only after 22 repeats. With one, its first requests can match. | `comparison/code_from_few_values_matches.py` |
+| VALUE-2, MUTANT-16, in part | A code from too few values without a constant first or last character shows only after 22 repeats. With one, its first requests can match. | `comparison/code_from_few_values_matches.py`, `comparison/first_predictable_token_matches.py` |
 | MUTANT-8, in part | A field has one greatest distance for all requests. The bound on the ratio finds only a factor above 3, where the control stays within 1.5. | `comparison/doubled_jittered_value_matches.py` |
 | MUTANT-9, in part | A recent constant time in seconds keeps its tolerance if a half second ends during the wait, if the waits differ, or if production's capture lacks it. | `comparison/constant_time_in_row_off_by_one_matches.py` |
 | MUTANT-1, in part | Only an HMAC of `BODY` or `TIME.BODY` with a key from `environment` is verified. | `comparison/signature_of_other_scheme_matches.py` |
 | MUTANT-2, in part | A constant `jti` matches. Without `iat`, only the digits of `exp` are counted. | `comparison/constant_jti_or_past_expiry_matches.py` |
 | MUTANT-13, in part | A producer's `acks`, login and use of transactions are not compared. | `stores/kafka_producer_without_acks_matches.py` |
 | RELAY-7, in part | Without `source_url` or `topics`, the Kafka sink knows neither production's topics nor their partitions, so a client can drop a wrong message before it is compared. The report lists that sink as untested, and the gate passes. [No run decides it](bugs/relay-7-message-dropped-by-client.md). | `stores/kafka_message_dropped_by_client_matches.py` |
-| MUTANT-4 | Calls are compared without their order and their times. No recording says which calls depend on each other. | `comparison/call_sequence_matches.py` |
-| MUTANT-6 | The race check holds Redis writes only once, at the lock's `SET`, so a read and a write after an early unlock never overlap. | `concurrency/broken_redis_lock_passes_gate.py` |
-| MUTANT-11 | No metric of the gate counts a side's open database connections. | `database/connection_leak_passes_gate.py` |
+| MUTANT-4, in part | Dependent writes match if the candidate makes them concurrently, or swaps them and they have two hosts, one route or no common identifier. [No run decides it](bugs/mutant-4-call-sequence.md). A `Retry-After` with a date is not checked. |  |
+| MUTANT-3, in part | `1000.0` for `1000` matches, although a provider may require an integer. [A correct port makes the same change](bugs/mutant-3-unreadable-call-body.md). | `comparison/float_for_integer_matches.py` |
+| CALLER-1, CALLER-2, in part | Only gzip is restored in a service's input, and not for gRPC, an answer with a pause, a message with a digest or a signature, or an earlier release's capture. | `comparison/unsupported_grpc_compression_matches.py` |
+| CALLER-3 | A replay gives every body a `Content-Length`, and a call's framing is not compared. | `comparison/chunked_message_regression_matches.py` |
+| CALLER-4 | Captures have header names in lower case. A candidate that depends on their real case can also get a false mismatch. | `comparison/header_case_is_lost_in_replay.py` |
+| MUTANT-6, in part | A request is preempted only if the control locks with `SET NX` or `SETNX` and the candidate's commands differ. Requests that share one connection to Redis cannot overtake each other. |  |
+| MUTANT-11, in part | A leak of connections is not found on a private database, or if it needs the session's memory or a rare random path. It is confirmed by repeating one request on a spare pair. |  |
 | REVIEW-12 = M9 = VALUE-1, in part | A wrong constant between two random parts of varying length can match if it has under 4 bytes, or first differs after the field's first 1,024 draws. One round then suffices. | `a_short_wrong_constant_between_parts_of_varying_length_is_no_match` |
 | DURATION-1, in part | A constant whose change is at least 10 ms in some unit, and fits the sides' latencies (the virtual ones, unless `virtual_clock = false`), is taken as a duration (`diff/src/profile/duration.rs`). | `comparison/constant_that_fits_latency_matches.py` |
 | ROUTE-6, in part | A password hash is verified only for bcrypt, Argon2, Django's and Werkzeug's formats, without a pepper, and if the policy redacts the password. | `verdicts/hash_of_wrong_password_in_other_format_matches.py` |
@@ -81,7 +85,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too. | `connectors/stream_message_after_common_silence_matches.py` |
 | TRIAL-4, in part | The gate has no limit for latency that is only waiting. Statements are not counted on a private database, or after a timer that follows the response. An increase behind a response cache is not confirmed. | `verdicts/waiting_candidate_passes_gate.py` |
 | TIMERS-6, in part | A 5xx status is cleared in a request that followed a reset of the clock if the reset causes the same status and body, even if it has a second cause. |  |
-| RETEST-8 | A response with the ID of another of the request's own transactions matches, as an outdated `xmin` does. | `comparison/outdated_row_version_matches.py` |
+| RETEST-8, in part | The ID of another of the request's own transactions matches unless a later one has overwritten its row. A response does not say which row an ID describes. |  |
 | TIMERS-2 = RECHECK-9, in part | On a private database, a missing `ROLLBACK` passes the gate if the pool closes idle connections, and a job also ends its transactions by disconnecting. Such a database reports no statements. |  |
 
 ## Sensitive values
@@ -264,11 +268,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | T7, in part | With the branch engine, the fleet's checks of `burst` have no result, because an export of verdicts timed out. [Ten of 50 checks failed](where-time-goes-fleet.md#failed-checks). |  |
 | T11, in part | At 9743391d, 427 of 433 extended scripts gave their listed result. Of the others, two need more than the 420 s that they were given, one could not set up its trigger and is fixed, one showed CORE-1, and one DURATION-2, which is fixed. `operations/drain_omits_planned_shard.py` could not set up its trigger under load. The four scripts that name an earlier release did not run. |  |
 | T9 | The cgroup tests are outside CI. The image was never built, and the security profiles were never loaded. |  |
-| T13 | `stores/kafka_unknown_partition_matches.py` required a mismatch. It now passes if the report lists the sink as untested, although the wrong messages still match (RELAY-7). Its control sets `topics` instead of `partition_count`. |  |
-| T14 | `comparison/invalid_call_body_matches.py` lacks the reproduction's route that sends `1000.0` for `1000`. That still matches, [by design](bugs/mutant-3-unreadable-call-body.md). |  |
-| T15 | `comparison/predictable_token_matches.py` lets the first 20 wrong codes match, and then checks 12 requests of each route. The reproduction allowed no match in 100, and the fix had one. |  |
-| T16 | `replay/request_with_10000_calls_has_no_verdict.py` is listed with `(race)` for TIMEOUT-1, so a missing verdict no longer fails it. Its variant with a `request_timeout` of 5 minutes, which had to match, is gone. |  |
-| T17 | `operations/report_blames_candidate_for_connections.py` checks only minimum counts. The reproduction also required at most twice the control's connections for the candidate. |  |
 | T19 | Two reproductions have no script here: RETEST-24's, and the one of RETEST-22 in which production's own version failed its gate. |  |
 
 ## Without an ID

@@ -65,6 +65,7 @@ def configure_cluster(
     handler="def build_response(path): return {}",
     candidate_keys="",
     extra_sections="",
+    settings=None,
 ):
     """Writes the configuration, and starts production. `handler` defines
     build_response(path)."""
@@ -75,7 +76,8 @@ def configure_cluster(
     log_nodes = "\n".join(
         f'log-{index} = {{ address = "127.0.0.1:{PORT + 2 + index}" }}' for index in (1, 2, 3)
     )
-    settings = {"replay.candidate": '"v2"', "replay.control": '"v1"'} | SETTING_OVERRIDES
+    sides = {"replay.candidate": '"v2"', "replay.control": '"v1"'}
+    settings = sides | (settings or {}) | SETTING_OVERRIDES
     write_file(
         "shadowtee.toml",
         "".join(f"{key} = {value}\n" for key, value in settings.items())
