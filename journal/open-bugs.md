@@ -183,6 +183,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | REVIEW-14, in part | A duration that covers only a part of the sides' difference in speed, or that is constant and changes by less than 10 ms, needs a `generated` rule. | `comparison/partial_duration_is_mismatch.py` |
 | ISSUER-4, RESTORE-4, in part | Calls to a stub that the candidate batches or samples are a mismatch unless the stub has `telemetry = true`, which their scripts now set. | `connectors/batched_calls_to_stub_mismatch.py` |
 | APPS-1, in part | Celery's heartbeat no longer stalls a run. But it, or another periodic write of the worker, can land in a request on one side or with another load average. That made 2 of 368 pretix requests `not_reproduced`, which fails its own gate. The [fix of TOKEN-2](bugs/token-2-job-during-request.md) may cover it, but pretix was not run again. |  |
+| JITTER-1, in part | Only the Redis counters of a job with a random schedule are [measured](bugs/jitter-1-counter-of-random-job.md). By the code, surplus runs that write rows or make calls count as a difference. |  |
+| CALLER-6 | A request that refills its session's set and draws from it with `SPOP` mismatches production's own version. Each side keeps what its earlier draw has left ([an attempt](bugs/caller-6-spop-of-own-set.md)). | `stores/redis_spop_fails_own_version.py` |
 | REDIS-1, in part | A value that only the candidate caches in Redis is a mismatch if another session's request has invalidated it and was not copied. | `stores/uncopied_invalidation_is_mismatch.py` |
 | RECHECK-11, in part | A candidate that starts to buffer the answers of a two-way gRPC stream is a mismatch, even if no client waited for them. A capture shows order, not cause. | `stores/buffered_grpc_answers_mismatch.py` |
 | RECHECK-13, in part | A random delay of under about 2% of the writes can be blamed until the control has had one too. It cannot be told from a delay that needs the serving process's memory. |  |
@@ -215,7 +217,6 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | RECOVERY-1, unverified | After three kills of the worker, 344 of 844 verdicts of django-oscar were inconclusive, and that run has not been repeated. One cause of such verdicts is [fixed](bugs/recovery-1-measurement-not-due.md), and the promise check has not confirmed that it was the only one. |  |
 | ORDERS-2 | In one run of the `orders` benchmark, 42 of 965 reads of a wrong added column were `not_reproduced` instead of mismatches. Not diagnosed. Each reproduced production on its first state, and three earlier runs had none. |  |
 | PAGES-5, in part | A Connect call over `GET` does not replay if its message is compressed in the URL. The message is tokenized as text, since the masker compresses nothing again. | `connectors/compressed_connect_query_is_inconclusive.py` |
-| TIMEOUT-1 | A request that needs about `request_timeout` of real time is `control_failed`, even if it took production as long. Raise that setting. Production's latency extends only the virtual timeout. | `replay/request_with_10000_calls_has_no_verdict.py` |
 
 ## Overload and availability
 
@@ -315,7 +316,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 Testers (models) saw these once or read them from the code. No script reproduces one reliably, and later fixes may cover some.
 
 - One find on the two-stage engine has no script in this repository, and was not repeated. A service that starts in 10 s got 2 verdicts in 122 s (TRIAL-7).
-- Once, the unchanged `delivery` candidate failed its gate in the short accuracy test, and once production answered 403 to a checkout of `pantry`. Neither is diagnosed.
+- Once, the unchanged `delivery` failed its gate in the short accuracy test, for 17 outbox updates and calls of the control alone outside any request. Once, production answered 403 to a checkout of `pantry`. Neither is diagnosed.
+- On four overloaded cores, the regressed `pantry` had 41 `state` verdicts of 645, and did not finish in 900 s. They look like timeouts of waits for earlier requests. A second replay had none in 873, and did not finish either.
 - An old disk, a lagging replica and a slow one may together seal a change log short. `ImageCache` keeps the path of a lost disk.
 - Reads by a Relay ID or a UUID's prefix were inconclusive. A wrong fee for a randomly chosen zone matched 14 of 14 times.
 - A migration from `timestamp` to `timestamptz` makes each write of a fixed time a mismatch. A reserved key can overflow a candidate's `varchar(12)`.
@@ -342,9 +344,7 @@ Testers (models) saw these once or read them from the code. No script reproduces
 - An unrelated crash of the control may hide the candidate's crash.
 - `SO_RCVTIMEO` and `SO_SNDTIMEO` stay real under virtual timers, so a client that relies on them outlasts a recorded timeout's stall.
 - A virtual timerfd stops when the descriptor that set it is closed, although a duplicate is open. A process whose main thread has exited is killed when it sets one.
-- A call whose GraphQL document differed only in white space mismatched in 12 of 12 requests, in one run.
-- A job that writes a counter and a time to a Redis hash at random intervals failed its own version's gate in 4 of 4 runs. A constant of each process on a path of 5% was `not_reproduced`.
-- With a random number of partly equal calls to a stub, production's own version had 1 `not_reproduced` verdict in 80 requests, and two timeouts. `PathSamples::add_round` counts `repeated` and `extra` as two surpluses, but `missing` as one.
+- A constant of each process on a path of 5% was `not_reproduced`.
 - One of 60 requests got a `UniqueViolation` on a serial key, which the shadow seems to have supplied although the state had it. Two runs of 400 requests did not repeat it.
 - A commit that production loses (`synchronous_commit = off`), or makes after the call window, may leave the candidate's added table wrong.
 - The gap of an `unreplayable` request and `has_incomplete_recording` are only in memory, so a restart may blame the candidate. So may a write that the control skips because of `masking` or `state`, as in HISTORY-20.
