@@ -7,9 +7,7 @@ Baseline: the write is copied.
 """
 
 from added_table_service import case, send_order
-from baseline_checks import check_variants, replay_variants, select_labels
-
-FAILING_OUTCOMES = {"mismatch", "inconclusive:not_reproduced"}
+from baseline_checks import check_no_blame, select_labels
 
 
 def test_case(cluster):
@@ -17,10 +15,7 @@ def test_case(cluster):
         send_order(cluster, order_id, label)
         send_order(cluster, order_id + 1000, label, is_dropped=label != "baseline")
         cluster.send_request(label, "GET", f"/orders/{order_id + 1000}", session=label)
-    outcomes = replay_variants(cluster)
-    check_variants(
-        {label: sorted(FAILING_OUTCOMES & set(it)) for label, it in outcomes.items()}, []
-    )
+    check_no_blame(cluster)
 
 
 case.run_test(test_case)

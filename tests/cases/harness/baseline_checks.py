@@ -107,3 +107,12 @@ def check_no_match(cluster):
     """Exit with 0 if no request matches on v2. The baseline may be inconclusive."""
     outcomes = replay_variants(cluster)
     check_variants({label: {"match": it["match"]} for label, it in outcomes.items()}, {"match": 0})
+
+
+def check_no_blame(cluster):
+    """Exit with 0 if no verdict on v2 fails the gate."""
+    failing_outcomes = {"mismatch", "inconclusive:not_reproduced"}
+    outcomes = replay_variants(cluster)
+    check_variants(
+        {label: sorted(failing_outcomes & set(it)) for label, it in outcomes.items()}, []
+    )
