@@ -27,34 +27,34 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ENGINE-13, in part | With several partitions, a new Redis cache that serves another session's value is `state` if the key is older than 15 s, or if the control uses a provider or Redis. The gate allows 10% of those. | `stores/wrong_shared_cache_beside_call_is_inconclusive.py` |
 | OPERATOR-3, in part | A table that is created and filled under the name of a dropped one, and renamed before the follower sees it, lacks those rows. The changes of that name are skipped. Read from the code. |  |
 | ADOPT-6, in part | A wrong value inside a random number, or a random value of under 8 bytes, is not read back. Nor is one in a session's rows before its newest 1,024 with own values. `find_own_column` (`own_rows.rs`) and `MAX_ROW_COUNT` (`own_identifiers.rs`). | `adoption/wrong_value_in_random_number_matches.py` |
-| SQL-13, in part | Rows that are inserted in the wrong order match if their key is `GENERATED ALWAYS`, if the read also returns newer rows, or if only a write depends on the order. `try_key_order` (`request/own_values.rs`) gives only reads unused keys in each side's order. | `sql/write_after_reversed_inserts_matches.py` |
+| SQL-13, in part | Rows that are inserted in the wrong order match if their key is `GENERATED ALWAYS`, if the read also returns newer rows, or if only a write depends on the order. `try_key_order` (`request/own_values.rs`) gives only reads unused keys in each side's order. One attempt with `GENERATED ALWAYS` did not reproduce that: all 4 reads were mismatches. | `sql/write_after_reversed_inserts_matches.py` |
 | ADOPT-1, in part | A value that follows from a session's random cookie or Redis key is checked only for its format. Its first requests can be inconclusive. `find_drawn_fields` (`request/own_values.rs`) learns it only once the sides differ. | `adoption/wrong_digest_of_random_cookie_matches.py` |
 | FAULT-18, in part | If a session moves to another worker between two equal, overlapping inserts, both can take one commit. The session then reads production's value in one row. Claims are not stored (`replay/src/engine/search/claims.rs`). |  |
 | LOAD-2, in part | Above about 550 transactions/s, a partition's first writes that took over 14 s get `state`. One that took over 5 minutes always does. States are kept for `request_timeout` only up to 8,192 transactions. |  |
 | LOAD-7, in part | A rare path can run on a state that has its own first commit, if that only deletes rows or changes their indexed values, shares no rare value with the request, and does so in a busy table. A regression in that write then matches. That doubt has a backoff (`replay/src/engine/search/doubts.rs`). |  |
 | LOAD-1, in part | A transaction above 1 MiB in a change log of an earlier release is several states if masking has shrunk its parts below 64 KiB. Its request can then get a false verdict. Cut a generation after upgrading. No record marks a part. |  |
-| RUNBOOK-2, in part | If production drops a unique index, a constraint or a unique column, or adds a label to an enum, requests can use that table's snapshot until the next generation. That is cut at once, but at most once in `min_interval`. The earlier generation refuses the change, so the table is stale. |  |
+| RUNBOOK-2, in part | If production drops a unique index, a constraint or a unique column, or adds a label to an enum, requests can use that table's snapshot until the next generation. That is cut at once, but at most once in `min_interval`. The earlier generation refuses the change, so the table is stale. In two runs, a new session still used the earlier generation 5 s after the next one was registered, before the worker had started that. | `runbook/dropped_unique_index_turns_off_states.py` |
 | RUNBOOK-7, in part | A table that one transaction creates, fills, drops and creates again keeps the first table's rows in the shadow. The stream and the catalog equal those of one table. | `a_table_that_one_transaction_creates_twice_has_the_second_ones_rows` |
 | ONBOARD-2, in part | A run that lies wholly within a generation that was copied because a precondition failed for a while passes the gate as one without a change log. `count_missing_states` (`report/src/model.rs`) cannot tell it from a production that is never followed. |  |
 | LIMIT-1 | A candidate's stale cache in memory can match if the request that would have filled it belongs to another partition. Each partition has its own processes. | `replay/cache_of_other_partition_matches.py` |
 | PROTOCOL-14, in part | After a jump, two timers of one event loop that are less than an eighth of their delay apart can fire together. That can hide a difference, or cause one. A window with over 32 steps jumps, and its verdict is not always repeated in an exact one. |  |
-| PROTOCOL-1, in part | A scheduler on the wall clock is awaited only if it polls a table on a shared branch. Its job then sees a time that is 5 s later for each closely preceding write. Only branches report the tables that a poller reads, and each extended window advances the wall clock. |  |
+| PROTOCOL-1, in part | A scheduler on the wall clock is awaited only if it polls a table on a shared branch. Its job then sees a time that is 5 s later for each closely preceding write. Only branches report the tables that a poller reads, and each extended window advances the wall clock. | `protocols/wall_clock_poller_in_private_database_matches.py` |
 | PROTOCOL-8, in part | A consumer can miss the first entry of a Redis stream that does not exist yet in the request's state. That entry's ID comes from the clock, which can have gone back. | `protocols/consumer_misses_first_stream_entry.py` |
 | ENGINE-5, in part | A time may be wrong by `clock_tolerance`, 60 s by default, in the effects of a job or a start, and in a round in real time. A job's time can come from its previous run, which no virtual duration bounds. | `a_time_in_the_row_of_a_job_is_exact` |
 | LIMIT-2 | A race in work after the response is not found. That work overlaps the next request in the serial orders too. | `concurrency/race_after_response_passes_gate.py` |
 | LIMIT-3 | An execution lacks the Redis writes of an earlier request that is still queued behind its own session. Inferred: keys are shared in the order of execution. |  |
-| CLOCKED-9, in part | A rare wrong value in an added column can match if only a range, a join or a sum selects its row, and either 1,024 newer shared rows precede that read, or no sampled request of the route has read such a row yet. |  |
+| CLOCKED-9, in part | A rare wrong value in an added column can match if only a range, a join or a sum selects its row, and either 1,024 newer shared rows precede that read, or no sampled request of the route has read such a row yet. | `replay/wrong_new_column_before_sampled_read_matches.py` |
 | BOUND-2, in part | A wrong value in an added column can match while the partition that has the table's first shared row is stalled. A table counts as shared only from its first imported row on, so no wait begins. |  |
 | TIMELINE-1, in part | Exact and whole windows (`replay/src/engine/timeline.rs`) move the monotonic clock ahead of the captures and empty a short-lived cache, so a regression that needs one shows only between them. `shadowtee test` and `shadowtee replay` use only exact windows. | `replay/cache_after_exact_window_matches.py` |
 | RECHECK-12 | A write that the candidate delays past the session's next write overwrites that one, but the session's reads match. Inferred: an equal write ends the row's differences, also one that is dated later. | `background/delayed_write_overwrites_later_one.py` |
 | CLIENT-2, in part | A write that the candidate moves behind its response is noticed only by its session's reads, with a change log, and not after that session has moved. A late write that it delays further matches. Only a write that the control makes before its response is hidden for the delay (`replay/src/engine/differences/delays.rs`). | `background/further_delayed_write_matches.py` |
 | TIMELINE-6, in part | If another writer updates a row during a request's provider call, a candidate that ignores the update can match. That needs an update that differs from the control's only in a time, in the digits of a text or in a masked value, before the route has reproduced one there. Another time zone or a masked input looks the same (`replay/src/engine/commits/contradictions.rs`). | `replay/other_writers_time_confirms_first_request.py` |
-| TIMELINE-7, in part | A wrong conditional write after a timer can run on a later request's rows, and change nothing. It is missed if a poller uses the same statement. `list_other_statements` (`replay/src/engine/pollers.rs`) knows a statement only by its text. |  |
+| TIMELINE-7, in part | A wrong conditional write after a timer can run on a later request's rows, and change nothing. It is missed if a poller uses the same statement. `list_other_statements` (`replay/src/engine/pollers.rs`) knows a statement only by its text. One attempt did not reproduce that: all 6 wrong writes were mismatches. |  |
 | TIMELINE-10, in part | A known job's values after a run's last request are not compared if its previous run already had other values on each side. Their phases can have divided the work in other ways (`replay/src/engine/pool/drain.rs`). |  |
 | TIMELINE-9, in part | In the short accuracy test, every same-route pair of `DELETE /selections/{selection}`, and once of `POST /carts/{cart_id}/lines`, was skipped. The cause is unknown; a guess is two guest sessions' patches of one row. A skipped route is listed as untested, and fails the gate only if no route that changes rows was checked. Both requests get one session's Redis keys, and sessions in memory are not rebuilt. |  |
 | RELAY-2, in part | A blocking pop, or a pop of several keys, that finds nothing is not compared. Nor is such a `SPOP`, `LMOVE` or `RPOPLPUSH` after a timer. An idle worker sends the same commands. Production's Redis is not followed. | `stores/redis_pop_of_several_keys_matches.py` |
 | CLIENT-3, in part | A request that also writes a Redis key sees an earlier request's late write to it too soon, since its version would otherwise lose that write. If both sides write late, a longer delay through a recurring timer is not noticed ([design](late-redis-writes.md)). | `stores/late_redis_write_is_visible_to_writer.py` |
-| CLIENT-6, CLIENT-8, in part | Captures of earlier releases lack a stream's turns and the form of a gRPC error, and only the first 64 turns are recorded ([design](stream-turns.md)). |  |
+| CLIENT-6, CLIENT-8, in part | Captures of earlier releases lack a stream's turns and the form of a gRPC error, and only the first 64 turns are recorded ([design](stream-turns.md)). | `stores/grpc_deadlock_after_64_turns_matches.py` |
 | GROUP-2 = TOKEN-7, in part | A cleared boolean inside JSON or a Redis value is found only by its name. A whole column is set to `true` only for a route's first three requests that read its table. | `database/cleared_boolean_in_json_passes_gate.py` |
 | SOURCE-4, in part | Without `primary_url`, a copy from a cascaded standby whose upstream lags has the current time. [No fix is possible](limits-of-following.md). | `database/lagging_upstream_gives_current_generation.py` |
 | M6 | A tokenized input cannot select its real branch, so a regression there matches. A search by a tokenized prefix is `state`, not `masking`. The sign-off lists untested inputs, and needs no acknowledgement, since the demo's own version would then fail against itself. | `comparison/masked_order_and_prefix.py` |
@@ -86,13 +86,14 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | TRIAL-4, in part | The gate has no limit for latency that is only waiting. Statements are not counted on a private database, or after a timer that follows the response. An increase behind a response cache is not confirmed. | `verdicts/waiting_candidate_passes_gate.py` |
 | TIMERS-6, in part | A 5xx status is cleared in a request that followed a reset of the clock if the reset causes the same status and body, even if it has a second cause. |  |
 | RETEST-8, in part | The ID of another of the request's own transactions matches unless a later one has overwritten its row. A response does not say which row an ID describes. |  |
-| TIMERS-2 = RECHECK-9, in part | On a private database, a missing `ROLLBACK` passes the gate if the pool closes idle connections, and a job also ends its transactions by disconnecting. Such a database reports no statements. |  |
+| TIMERS-2 = RECHECK-9, in part | On a private database, a missing `ROLLBACK` passes the gate if the pool closes idle connections, and a job also ends its transactions by disconnecting. Such a database reports no statements. | `timers/job_hides_missing_rollback_in_private_database.py` |
+| CALLER-13 | A changed Kafka partitioner matches if the keys are generated. Partitions are compared only for equal keys. | `clients/kafka_partitioner_change_matches.py` |
 
 ## Sensitive values
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| OPERATOR-9, in part | After a restore of both the controller and the log, the backup's policy is used if no agent with a cache reports within 2 s. Run `apply` right after the restore. [No fix is possible](limits-of-following.md). |  |
+| OPERATOR-9, in part | After a restore of both the controller and the log, the backup's policy is used if no agent with a cache reports within 2 s. Run `apply` right after the restore. [No fix is possible](limits-of-following.md). | `runbook/full_restore_without_agent_activates_withdrawn_policy.py` |
 | MAINT-3, in part | A restored controller takes the kill switch from the log or an agent. It is undone if the log is restored too, and every agent has lost its process and cache. [No fix is possible](limits-of-following.md). | `operations/full_restore_undoes_kill_switch.py` |
 | UPKEEP-6, in part | A lost generation that an earlier release created, or that only the log still has, has no ID for `snapshot remove`, and expires with its captures. |  |
 | S1, in part | Without `known_keys` or `strict_keys`, a key is stored if it is an English word, has 3 letters, or contains a common word. | `a_key_that_is_a_name_and_an_english_word_is_tokenized_without_known_keys` |
@@ -112,11 +113,11 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | PUBLIC-9, in part | A typed field admits a name of two common words in lower case, such as `bill long`. It cannot be told from a label. | `public/typed_field_keeps_lowercase_name.py` |
 | PUBLIC-12, in part | A verdict can show a secret from a mount, or a value of `environment` with under 8 characters, or under 4 if its variable is named like a secret. Nothing marks those as secrets. | `public/short_or_mounted_secret_in_verdict.py` |
 | ADOPT-9, in part | A draft keeps the slugs of a table that looks like a catalog, if all sampled names are dictionary words. They are listed in a decision. Such a table cannot be told from a catalog. | `adoption/draft_keeps_slugs_of_dictionary_names.py` |
-| LIMIT-10 | Somebody with a test file who guesses a word that the control printed can recognize its token. A test must find the tokens without the key ([the options](draft-evidence.md)). |  |
+| LIMIT-10 | Somebody with a test file who guesses a word that the control printed can recognize its token. A test must find the tokens without the key ([the options](draft-evidence.md)). | `masking/test_file_confirms_guessed_word.py` |
 | OPERATOR-7, in part | If a snapshot node is killed between a snapshot's upload and its registration, and that policy is then replaced, the snapshot and its change log stay until the preceding generation expires. It looks like a generation that restored controllers have lost. |  |
 | ONBOARD-9, in part | A draft takes personal keys for fields if no sampled personal field has them, and they are fewer than six or in most of their objects. They cannot be told from fields in another language. | `adoption/draft_keeps_few_user_names_as_keys.py` |
 | ONBOARD-10, in part | A draft gives no type to a kept text column whose check lists its labels, so it stores any text once production drops that check. A token of a label that is added later would violate the check. | `adoption/draft_keeps_text_after_dropped_check.py` |
-| ONBOARD-3, in part | A run's summary keeps the names of fields, tables and refused destinations past retention, until `run delete`. A purge removes only the examples' values. |  |
+| ONBOARD-3, in part | A run's summary keeps the names of fields, tables and refused destinations past retention, until `run delete`. A purge removes only the examples' values. | `runbook/field_names_outlive_retention.py` |
 | PAGES-4 | The trial of `setup`, and `calibrate`, write the unmasked values that they test to `DATA_DIRECTORY/calibrate` until they end. Mount a tmpfs there to avoid it. That directory also gets images and whole snapshots, so moving it to memory by default could exhaust a gateway's host. | `operations/calibrate_writes_unmasked_values.py` |
 
 ## Effects on production
@@ -164,9 +165,9 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | SQL-15, in part | In a private database, an added default or trigger sees the sandbox's clock for production's changes, and not the time of their commit. | `sql/added_default_in_private_database_has_wrong_time.py` |
 | SQL-20, in part | Two partitions can draw the same value for shared rows if one request draws more than 256 from a sequence, or if their slot ranges differ much in size. |  |
 | SQL-8, in part | In a table without a primary key, the former version of a row with a value in an added column returns after a writer that is not replayed has changed it. | `sql/keyless_patched_row_is_inserted_again.py` |
-| FAULT-10, in part | If a migration draws random values that are neither UUIDs nor generated keys, a session's patch refers to other values after a restart or on another worker. `find_migrated_values` (`replay/src/engine/request/references.rs`) looks up only those types. |  |
+| FAULT-10, in part | If a migration draws random values that are neither UUIDs nor generated keys, a session's patch refers to other values after a restart or on another worker. `find_migrated_values` (`replay/src/engine/request/references.rs`) looks up only those types. | `faults/restart_redraws_migrated_text.py` |
 | FAULT-9, in part | A request that is repeated more than 15 s later sees an update that only the candidate made in it. Older differences are folded, and only its inserts are left out. |  |
-| HISTORY-23, in part | The candidate's memory keeps a write that failed in production. Only that session's reads are excused, so another session's is a mismatch. Read from the code (`check_remembered_write`). |  |
+| HISTORY-23, in part | The candidate's memory keeps a write that failed in production. Only that session's reads are excused, so another session's is a mismatch. Read from the code (`check_remembered_write`). In its script, that read is `not_reproduced`. | `faults/failed_write_in_memory_blames_other_session.py` |
 | FAULT-14, in part | A read of an added table can be a mismatch if the copy of another session's write was dropped. | `faults/dropped_copy_of_other_session_blames_candidate.py` |
 | SQL-17, in part | A PL/pgSQL assignment of `CURRENT_TIMESTAMP` that directly follows a procedure's `COMMIT` gets the real time. | `sql/current_timestamp_after_commit_is_real.py` |
 | SQL-12, in part | The error of a transaction that an earlier execution left open can stay in a service's memory, as in a circuit breaker. It causes no restart, since a service can have one in each request. |  |
@@ -190,6 +191,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | RECHECK-13, in part | A random delay of under about 2% of the writes can be blamed until the control has had one too. It cannot be told from a delay that needs the serving process's memory. |  |
 | XID-1, in part | `xmin` in a response differs between the sides if the change log or a patch wrote the row, and so does any transaction ID on a private database. Add an `ignore` rule. | `database/transaction_id_of_logged_row_is_blamed.py` |
 | F3 | A choice that each process makes once between two values outlasts the restarts by chance, once in 4,096 times. It did not reproduce: a response with 4,096 such choices was inconclusive in three runs. With 16,384, one run did not finish in 240 s. |  |
+| CALLER-14 | A candidate that stores the current time with another precision, such as a JavaScript `Date` in place of `now()`, is a mismatch. A time has no tolerance without a wait. | `clients/time_with_other_precision_is_mismatch.py` |
+| CALLER-15 | A service that increments a random shard of a Redis counter can fail its own gate. Inferred: each side keeps its own earlier draws. | `clients/sharded_counter_fails_own_version.py` |
 
 ## Missing verdicts
 
@@ -202,7 +205,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | POLL-1 | An executor has one request in flight, so a long poll that only another request can end, through the process's memory, is `control_failed`. | `long_polls_that_only_another_request_ends_match` |
 | ENGINE-1, in part | A transaction that only the candidate leaves open fails the gate, but its request is `unverified_rows` instead of a mismatch. Inferred: uncommitted rows are not read. | `engine/missing_rollback_is_inconclusive.py` |
 | SPLIT-1, in part | With a random choice between two providers, a route's first request is inconclusive if the control takes the other path in all of its 8 rounds. |  |
-| DRAFT-2 | An HTML page that mixes kept values with tokens is `masking` under a draft, as is pretix's shop page. The trial of `setup` cannot repair a request that is not repeatable, and is skipped above 1 GiB. |  |
+| DRAFT-2 | An HTML page that mixes kept values with tokens is `masking` under a draft, as is pretix's shop page. The trial of `setup` cannot repair a request that is not repeatable, and is skipped above 1 GiB. | `masking/draft_makes_html_page_inconclusive.py` |
 | WIRE-4, in part | A context-free recording is not found by its route if an earlier release saved it, or if the search of tiered objects takes over 5 s. |  |
 | B10, in part | Bytes that are not UTF-8 in the text of an `SQL_ASCII` schema fail the snapshot. | `database/latin1_schema_fails_snapshot.py` |
 | B9 | A user's disconnect and Envoy's internal redirect are dropped as `aborted`. Envoy's `response_headers_to_add` count as the service's. | `a_field_that_the_route_adds_to_the_response_is_not_copied` |
@@ -216,7 +219,9 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | PUBLIC-13, in part | A draft tokenizes the whole last segment of `/items/7;jsessionid=ID`, so that request gets no verdict. A segment has only one parameter. | `public/draft_tokenizes_id_with_jsessionid.py` |
 | RECOVERY-1, unverified | After three kills of the worker, 344 of 844 verdicts of django-oscar were inconclusive, and that run has not been repeated. One cause of such verdicts is [fixed](bugs/recovery-1-measurement-not-due.md), and the promise check has not confirmed that it was the only one. |  |
 | ORDERS-2 | In one run of the `orders` benchmark, 42 of 965 reads of a wrong added column were `not_reproduced` instead of mismatches. Not diagnosed. Each reproduced production on its first state, and three earlier runs had none. |  |
-| PAGES-5, in part | A Connect call over `GET` does not replay if its message is compressed in the URL. The message is tokenized as text, since the masker compresses nothing again. | `connectors/compressed_connect_query_is_inconclusive.py` |
+| PAGES-5, in part | A Connect call over `GET` does not replay if its message is compressed in the URL. The message is tokenized as text, since the masker compresses nothing again. Uncompressed JSON with `base64=1` did not replay either. | `connectors/compressed_connect_query_is_inconclusive.py` |
+| CALLER-11 | A client that verifies SQS's `MD5OfMessageBody`, as the AWS SDK for JavaScript does by default, gets no conclusive verdict for a message with the time or a token. The recorded digest is not computed again. | `clients/sqs_checksum_fails_own_version.py` |
+| CALLER-12 | A request is `state` if a gRPC provider has ended its client stream early. Replay sends the status only after the last message. | `clients/early_status_of_client_stream_fails_own_version.py` |
 
 ## Overload and availability
 
@@ -250,10 +255,10 @@ An empty cell means that no test shows what is open. Most causes were read from 
 
 | ID | What remains, and why | Script or test |
 |---|---|---|
-| UI-2, in part | A cancelled run's report lacks its start error if another controller took over before the run ended. Only the leader's memory has a partition's last failure until then. |  |
+| UI-2, in part | A cancelled run's report lacks its start error if another controller took over before the run ended. Only the leader's memory has a partition's last failure until then. | `operations/cancelled_run_loses_start_error.py` |
 | UI-7, in part | A token of under three characters is not marked as masked where it is shown without its field's name. Tokens are found by their text. |  |
 | WEB-10, in part | An example shows a token tokenized again if only the snapshot or another request has it. | `an_example_shows_the_token_that_only_the_snapshot_has` |
-| UI-10, in part | A replay of a range that no ended run covers, or of a part of one, lists fields that only later requests had as untested. Agents report those fields without a time. |  |
+| UI-10, in part | A replay of a range that no ended run covers, or of a part of one, lists fields that only later requests had as untested. Agents report those fields without a time. | `operations/partial_range_lists_later_field.py` |
 | C1 | The exact count dies with a gateway's host. The cluster's `copied` has the bound, and runs use an estimate. | `the_count_of_a_lost_host_is_exact` |
 | C2, in part | The requests of a host that is destroyed after a cut are only estimated, and not at all if it fell silent over an hour before the run. | `a_run_counts_a_host_that_has_been_cut_off_for_hours` |
 | C3, in part | The tee has only counters, so a drop's time is an interval that can overlap two runs. | `a_drop_counts_in_only_one_of_two_adjacent_runs` |
