@@ -12,5 +12,5 @@
 - **Later fix:** The follower stores the ID of each row type's last writer, and compares it for equality before it stores a batch in which it has skipped a change
   (`a_rename_that_is_undone_ends_the_log_whatever_the_name_and_the_order_of_transaction_ids`). Each such batch costs one query.
 - **Last fix:** A table that was filled under an ignored name, and renamed before the follower saw it, lacked those rows. If any name is ignored, a new table whose row type was written after its creation now makes the
-  next cut reload (`a_table_that_is_filled_under_a_dropped_name_and_renamed_keeps_its_rows`). It costs one query for each new table, and a needless reload if only its owner has changed.
-- **Still true:** That leaves out a new partition, whose owner many tools change, and on a standby a rename in the creating transaction.
+  next cut reload (`a_table_that_is_filled_under_a_dropped_name_and_renamed_keeps_its_rows`). It costs one query for each new table.
+- **Still true:** That leaves out a new partition, a table whose [owner changes](verify-5-owner-of-new-table.md) after the rename, and on a standby a rename in the creating transaction.

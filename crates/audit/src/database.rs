@@ -255,15 +255,6 @@ pub(crate) fn list_fields(
     values.filter_map(|value| masker.list_fields(value).ok()).collect()
 }
 
-/// Iterates over the `values` of `column` if it has the type `uuid`, of which [`list_fields`] lists no leaf.
-pub(crate) fn list_uuids<'a>(
-    column: &Column,
-    values: &'a [Option<String>],
-) -> impl Iterator<Item = &'a String> {
-    let is_uuid = matches!(column.value_type, ValueType::Scalar(ColumnType::Uuid));
-    values.iter().flatten().filter(move |_| is_uuid)
-}
-
 pub(crate) fn get_scalar_type(value_type: &ValueType) -> ColumnType {
     match value_type {
         ValueType::Scalar(column_type) => column_type.clone(),

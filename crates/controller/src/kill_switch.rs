@@ -47,7 +47,7 @@ impl Controller {
         let action = format!(
             "applied enabled = false, because the controllers have lost the settings version {version}"
         );
-        tracing::warn!("{action}; use `shadowtee apply --enable`");
+        tracing::warn!("{action}; use `shadowtee apply`, and then `apply --enable`");
         self.disable_capture(version, action).await
     }
 

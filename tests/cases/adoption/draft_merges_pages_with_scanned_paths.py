@@ -12,11 +12,37 @@ from cluster import IS_CONTROL, Response
 from drafted_policy import run_setup
 from user_cluster import Case, exit_with_result
 
-PAGES = "pricing careers about-us checkout imprint shipping returns faq blog basket deals".split()
-SCANNED_NAMES = (
-    "xmlrpc.php phpmyadmin phpinfo.php wordpress adminer.php wlwmanifest.xml drupal joomla magento "
-    "jenkins grafana kibana boaform geoserver webdav owncloud"
-).split()
+PAGES = [
+    "pricing",
+    "careers",
+    "about-us",
+    "checkout",
+    "imprint",
+    "shipping",
+    "returns",
+    "faq",
+    "blog",
+    "basket",
+    "deals",
+]
+SCANNED_NAMES = [
+    "xmlrpc.php",
+    "phpmyadmin",
+    "phpinfo.php",
+    "wordpress",
+    "adminer.php",
+    "wlwmanifest.xml",
+    "drupal",
+    "joomla",
+    "magento",
+    "jenkins",
+    "grafana",
+    "kibana",
+    "boaform",
+    "geoserver",
+    "webdav",
+    "owncloud",
+]
 case = Case(policy="")
 
 

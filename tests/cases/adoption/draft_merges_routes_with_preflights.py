@@ -18,16 +18,59 @@ from user_cluster import Case, exit_with_result
 HAS_SCANNER = "--scanner" in sys.argv
 RESOURCES = dict(
     zip(
-        "bestellung rechnung lieferung zahlung gutschein warenkorb filiale kategorie hersteller "
-        "bewertung versand rabatt steuer lager".split(),
-        "total count amount price quantity page size limit offset weight width height rank level".split(),
+        [
+            "bestellung",
+            "rechnung",
+            "lieferung",
+            "zahlung",
+            "gutschein",
+            "warenkorb",
+            "filiale",
+            "kategorie",
+            "hersteller",
+            "bewertung",
+            "versand",
+            "rabatt",
+            "steuer",
+            "lager",
+        ],
+        [
+            "total",
+            "count",
+            "amount",
+            "price",
+            "quantity",
+            "page",
+            "size",
+            "limit",
+            "offset",
+            "weight",
+            "width",
+            "height",
+            "rank",
+            "level",
+        ],
         strict=True,
     )
 )
-SCANNED_NAMES = (
-    "xmlrpc.php phpmyadmin phpinfo.php wordpress adminer.php wlwmanifest.xml drupal joomla magento "
-    "jenkins grafana kibana boaform geoserver webdav owncloud"
-).split()
+SCANNED_NAMES = [
+    "xmlrpc.php",
+    "phpmyadmin",
+    "phpinfo.php",
+    "wordpress",
+    "adminer.php",
+    "wlwmanifest.xml",
+    "drupal",
+    "joomla",
+    "magento",
+    "jenkins",
+    "grafana",
+    "kibana",
+    "boaform",
+    "geoserver",
+    "webdav",
+    "owncloud",
+]
 PREFIX = "" if HAS_SCANNER else "/api"
 case = Case(policy="")
 

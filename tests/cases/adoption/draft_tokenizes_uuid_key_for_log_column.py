@@ -35,9 +35,7 @@ def list_orders(request):
 
 @case.add_route("GET /batches/{batch_id}")
 def get_batch(request):
-    statement = (
-        "SELECT count(*) FROM batches JOIN orders ON orders.id = ANY (order_ids) WHERE batches.id = %s"
-    )
+    statement = "SELECT count(*) FROM batches JOIN orders ON orders.id = ANY (order_ids) WHERE batches.id = %s"
     return dict(request.execute_sql(statement, request.path_parameters["batch_id"])[0])
 
 
@@ -51,7 +49,7 @@ def test_case(cluster):
     cluster.start_shadow_or_exit()
     send_traffic()
     outcomes = {label: dict(counter) for label, counter in cluster.replay_traffic("v1").items()}
-    exit_with_result(dict.fromkeys(outcomes, {"match": 6}), outcomes)
+    exit_with_result({key: {"match": 6} for key in outcomes}, outcomes)
 
 
 case.run_test(test_case, starts_shadow=False)

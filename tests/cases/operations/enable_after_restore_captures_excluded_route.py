@@ -40,7 +40,9 @@ def check_restriction():
         copy_stopped_controller(deployment, "backup", "unused" if IS_CONTROL else "data/controller")
         time.sleep(8)
         print(deployment.run_command("status").stdout)
-        print(deployment.run_command("apply", "--enable"))
+        if deployment.run_command("apply", "--enable", is_checked=False).returncode != 0:
+            deployment.run_command("apply")
+            deployment.run_command("apply", "--enable")
         time.sleep(3)
         saved_count, problems = count_saved_requests(deployment), deployment.list_problems()
         return (

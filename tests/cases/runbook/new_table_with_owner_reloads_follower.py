@@ -41,7 +41,9 @@ def check_gate(cluster: Cluster) -> tuple[object, object]:
     cluster.start_run()
     last_id = cluster.list_generations()[-1]["id"]
     owner_statement = "" if IS_CONTROL_RUN else "ALTER TABLE coupons OWNER TO application;"
-    cluster.execute_sql(f"BEGIN; CREATE TABLE coupons (id int PRIMARY KEY); {owner_statement} COMMIT")
+    cluster.execute_sql(
+        f"BEGIN; CREATE TABLE coupons (id int PRIMARY KEY); {owner_statement} COMMIT"
+    )
     cluster.execute_sql("INSERT INTO coupons VALUES (1)")
 
     def has_new_generation() -> bool:

@@ -2,10 +2,9 @@
 
 Trigger:  Production has a slot with the default `slot_name`, as a stopped cluster leaves it. A new cluster starts,
           and its snapshot node restarts. Then the operator drops the slot.
-Expected: The slot stays where it was, and `status` names it, also once the node has stopped retrying. After the drop,
-          `snapshot create` loads the follower.
+Expected: The slot stays where it was, the node names it, and no generation is cut. After the drop, the follower loads.
 Actual:   The new cluster replaces the slot, which ends the other cluster's change log.
-Cause:    `Follower::load` dropped any slot with the configured name. After three failed loads, `status` had no problem.
+Cause:    `Follower::load` dropped any slot with the configured name.
 
 It needs psycopg2.
 """
@@ -32,7 +31,10 @@ def create_foreign_slot(cluster: Cluster) -> None:
             "SELECT pg_create_logical_replication_slot('shadowtee', 'test_decoding')"
         )
         initial_positions.append(cluster.execute_sql(POSITION_QUERY))
+        # The harness would wait for a generation.
+        schema, case.schema = case.schema, None
         start_nodes()
+        case.schema = schema
 
     cluster.start_nodes = start_nodes_beside_slot
 
@@ -41,18 +43,18 @@ def check_slot(cluster: Cluster) -> tuple[object, object]:
     def is_slot_kept() -> bool:
         return [cluster.execute_sql(POSITION_QUERY)] == initial_positions
 
-    def has_stopped_retrying() -> bool:
-        status = cluster.run_command("status")
-        return "generations have no change log" in status and "did not create" in status
-
-    if not is_slot_kept():
-        return "the other cluster's slot", "a new slot"
-    cluster.stop_node("snapshot", number=signal.SIGTERM)
-    cluster.start_node("snapshot")
-    wait_until(lambda: has_stopped_retrying() or not is_slot_kept(), "three failed loads", 120, 0.5)
-    was_kept = is_slot_kept()
+    for _ in range(2):
+        (cluster.directory / "snapshot-None.log").write_text("")
+        cluster.start_node("snapshot")
+        wait_until(
+            lambda: "did not create" in cluster.read_node_output("snapshot") or not is_slot_kept(),
+            "the first load",
+        )
+        cluster.stop_node("snapshot", number=signal.SIGTERM)
+    was_kept = is_slot_kept() and not cluster.list_generations()
     cluster.execute_sql("SELECT pg_drop_replication_slot('shadowtee')")
-    cluster.run_command("snapshot", "create")
+    cluster.start_node("snapshot")
+    wait_until(cluster.list_generations, "the first generation", interval_seconds=0.3)
     wait_until(
         lambda: cluster.call_command("status").returncode == 0, "a healthy `status`", 30, 0.5
     )

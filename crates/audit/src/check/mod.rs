@@ -14,7 +14,7 @@ use shadowtee_masking::{
 };
 use shadowtee_snapshot::{Column, ConstraintKind, QualifiedName, Table};
 
-use crate::database::{TableSample, get_policy_name, list_fields, list_uuids};
+use crate::database::{TableSample, get_policy_name, list_fields};
 use crate::joins::{BrokenJoin, JoinIndex};
 use crate::migration_history::is_migration_history;
 use crate::suggest::list_outdated_rules;
@@ -241,9 +241,7 @@ impl Checker {
             return;
         }
         let own_keys = [sample.table.name.name.clone(), column.name.clone()];
-        let whole_column = (name, masker.action());
-        self.joins.add_field(&whole_column, &own_keys);
-        list_uuids(column, values).for_each(|value| self.joins.add_value(&whole_column, value));
+        self.joins.add_field(&(name, masker.action()), &own_keys);
         let (rows, owner) = (list_fields(&mut masker, column, values), classify_table(&table));
         let (schema, name) = sample.table.find_rule_table(&self.masker, &column.name);
         let rule_table = format_table_name(schema, name);

@@ -15,8 +15,8 @@ use crate::{AuditError, DatabaseSample, Sample};
 
 /// Bounds the index scans of one column.
 const MAX_LOOKUP_COUNT: usize = 2000;
-/// Of a UUID that can be a credential, production gets only this start, such as `0e1f2a3b-4c5d-4e6f-`.
-const UUID_PREFIX_LENGTH: usize = 19;
+/// Of a UUID that can be a credential, production gets only this many digits.
+const UUID_PREFIX_LENGTH: usize = 16;
 /// How many UUIDs of one cookie or header are looked up. One that is found joins it with the column.
 const MAX_CREDENTIAL_COUNT: usize = 64;
 
@@ -92,16 +92,19 @@ async fn select_stored_credentials<'a>(
     let query = format!(
         "SELECT found.value FROM pg_catalog.unnest($1::pg_catalog.text[]) AS input (prefix), LATERAL \
          (SELECT stored.{name}::pg_catalog.text FROM {} AS stored WHERE stored.{name} \
-          BETWEEN (input.prefix || '0000-000000000000')::pg_catalog.uuid \
-          AND (input.prefix || 'ffff-ffffffffffff')::pg_catalog.uuid LIMIT 16) AS found (value)",
+          BETWEEN (input.prefix || '0000000000000000')::pg_catalog.uuid \
+          AND (input.prefix || 'ffffffffffffffff')::pg_catalog.uuid LIMIT 16) AS found (value)",
         sample.local_rows,
     );
-    let prefixes = Vec::from_iter(credentials.iter().map(|it| &it[..UUID_PREFIX_LENGTH]));
-    let stored_values = HashSet::<String>::from_iter(run_lookup(client, &query, &prefixes).await?);
-    Ok(credentials.iter().filter(|it| stored_values.contains(&it.to_lowercase())).collect())
+    let get_digits = |uuid: &String| uuid.replace('-', "").to_lowercase();
+    let digits = Vec::from_iter(credentials.iter().map(get_digits));
+    let prefixes = Vec::from_iter(digits.iter().map(|it| &it[..UUID_PREFIX_LENGTH]));
+    let stored_values = run_lookup(client, &query, &prefixes).await?;
+    let stored_digits = HashSet::<String>::from_iter(stored_values.iter().map(get_digits));
+    Ok(credentials.iter().filter(|it| stored_digits.contains(&get_digits(it))).collect())
 }
 
-/// Lists the UUIDs in the cookies and headers of the inbound `samples`.
+/// Lists the UUIDs in the cookies and headers of the inbound `samples`, with or without hyphens.
 fn list_credentials(samples: &[Sample]) -> BTreeSet<String> {
     let mut masker = Masker::new(&Key::generate(), &Policy::default());
     let requests =
@@ -112,7 +115,8 @@ fn list_credentials(samples: &[Sample]) -> BTreeSet<String> {
     let mut values = HashMap::<_, BTreeSet<_>>::new();
     for leaf in leaves.filter(|it| matches!(&*it.keys[0], "cookie" | "header")) {
         let field_values = values.entry(leaf.keys).or_default();
-        if is_uuid(&leaf.value) && field_values.len() < MAX_CREDENTIAL_COUNT {
+        let is_hex = leaf.value.len() == 32 && leaf.value.bytes().all(|it| it.is_ascii_hexdigit());
+        if (is_hex || is_uuid(&leaf.value)) && field_values.len() < MAX_CREDENTIAL_COUNT {
             field_values.insert(leaf.value);
         }
     }

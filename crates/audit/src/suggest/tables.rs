@@ -23,7 +23,7 @@ use super::value_summary::ValueSummary;
 use super::value_types::find_fallback_type;
 use crate::DatabaseSample;
 use crate::check::{is_credential_reference, is_enum_check};
-use crate::database::{TableSample, get_policy_name, get_scalar_type, list_fields, list_uuids};
+use crate::database::{TableSample, get_policy_name, get_scalar_type, list_fields};
 use crate::migration_history::is_migration_history;
 use crate::owners::PURCHASE_WORDS;
 use crate::reference_tables::list_reference_tables;
@@ -50,8 +50,6 @@ pub fn draft_tables(database: &DatabaseSample, personal_words: &PersonalWords, d
             } else {
                 let rows = list_fields(&mut sample.create_masker(&masker, column), column, values);
                 draft_column(sample, column, &rows, is_reference, personal_words, draft);
-                let field = build_field(&table.name, &column.name);
-                list_uuids(column, values).for_each(|value| draft.joins.add_value(&field, value));
             }
         }
         for constraint in &table.constraints {
@@ -265,7 +263,7 @@ fn classify_column(
     if let ColumnType::Enum(labels) = &column_type {
         labels.iter().for_each(|label| values.declare_label(label));
     }
-    for constraint in table.constraints.iter().filter(|it| it.columns == keys && it.is_validated) {
+    for constraint in table.constraints.iter().filter(|it| it.columns == keys) {
         add_enum_check(&constraint.kind, values);
     }
     let is_binary = matches!(column_type, ColumnType::Bytea | ColumnType::Inet | ColumnType::Json);

@@ -78,29 +78,38 @@ fn get_noun(prefix: &str) -> String {
 /// The method of a sample, the number of its path's segments, and the keys of its bodies.
 type Shape = (String, usize, BTreeSet<Vec<String>>);
 
-fn list_shapes(samples: &[Sample]) -> Vec<Shape> {
+/// A preflight or an error has one shape on every route, and so gets `None`.
+fn list_shapes(samples: &[Sample]) -> Vec<Option<Shape>> {
     let mut masker = Masker::new(&Key::generate(), &Policy::default());
     let get_shape = |Sample { direction, exchange, .. }: &Sample| {
+        let method = exchange.request.method.to_string();
+        let status = exchange.outcome.response()?.status;
+        if !(200..300).contains(&status) || matches!(&*method, "OPTIONS" | "HEAD") {
+            return None;
+        }
         let mut keys = masker.list_fields(*direction, exchange).unwrap_or_default().key_paths;
         keys.retain(|keys| matches!(&*keys[0], "request" | "response"));
-        (exchange.request.method.to_string(), exchange.request.path().matches('/').count(), keys)
+        Some((method, exchange.request.path().matches('/').count(), keys))
     };
     samples.iter().map(get_shape).collect()
 }
 
 /// Returns those of the unknown `siblings` at the start of a path that are the values of a parameter. A service can
 /// have many resources there, also in another language, but not many with one shape.
-fn list_leading_values<'a>(siblings: &BTreeMap<&Shape, BTreeSet<&'a str>>) -> BTreeSet<&'a str> {
+fn list_leading_values<'a>(
+    siblings: &BTreeMap<&Option<Shape>, BTreeSet<&'a str>>,
+) -> BTreeSet<&'a str> {
     let is_name = |segment: &&&str| !is_dictionary_name(segment);
-    let has_many_names = |segments: &&BTreeSet<&str>| {
-        segments.iter().filter(is_name).count() > MAX_LITERAL_SIBLING_COUNT
-    };
-    let mut values = BTreeSet::from_iter(siblings.values().filter(has_many_names).flatten());
-    if !values.is_empty() {
-        // An optional field or an error gives a value another shape.
-        values.extend(siblings.values().flatten().filter(is_name));
-    }
-    values.into_iter().copied().collect()
+    let is_parameter = siblings.iter().any(|(shape, segments)| {
+        shape.is_some() && segments.iter().filter(is_name).count() > MAX_LITERAL_SIBLING_COUNT
+    });
+    // An optional field or an error gives a value another shape.
+    siblings
+        .values()
+        .flatten()
+        .filter(|segment| is_parameter && is_name(segment))
+        .copied()
+        .collect()
 }
 
 /// Returns each sample's template, deciding one segment index at a time.

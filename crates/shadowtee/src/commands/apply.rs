@@ -52,6 +52,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Admin { config, controller, .. } = Admin::connect(&arguments.config)?;
     let Arguments { sample_ratio, disable, enable, .. } = arguments;
     let enabled = (disable || enable).then_some(enable);
+    if enable && let Some(active) = controller.get_settings().await? {
+        let is_copied = |route: &&_| !active.capture.exclude_routes.contains(route);
+        if let Some(route) = config.capture.exclude_routes.iter().find(is_copied) {
+            anyhow::bail!(
+                "capture.exclude_routes has {route:?}, which the active settings lack: run \
+                 `shadowtee apply` before --enable"
+            );
+        }
+    }
     let change = match (enabled, sample_ratio) {
         (None, None) => build_replacement(&config, &controller, load_settings(&config)?).await?,
         _ => SettingsChange::Adjust { enabled, sample_ratio },

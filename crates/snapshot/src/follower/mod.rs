@@ -59,7 +59,7 @@ impl Follower {
     pub(crate) async fn load(databases: &[SnapshotBuilder]) -> Result<Self> {
         for builder in databases {
             slot::drop_recorded_slot(builder).await?;
-            slot::drop_unrecorded_slot(builder).await?;
+            slot::drop_slot(&builder.config, &builder.config.snapshot.slot_name).await?;
         }
         let first = &databases[0];
         let programs = first.select_programs(&Source::new(&first.config)?).await?;

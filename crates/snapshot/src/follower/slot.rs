@@ -78,13 +78,14 @@ pub(crate) async fn drop_recorded_slot(builder: &SnapshotBuilder) -> Result<()> 
     Ok(())
 }
 
-/// Drops the slot with the configured name that an earlier snapshot node of this cluster may have left. It refuses
-/// a valid slot that existed before the cluster's first snapshot node, since another cluster's change log needs it.
-pub(super) async fn drop_unrecorded_slot(builder: &SnapshotBuilder) -> Result<()> {
+/// Fails if a valid slot with the configured name, which the store has not recorded, existed before the cluster's
+/// first snapshot node. Another cluster's change log may need it.
+pub(crate) async fn check_slot_owner(builder: &SnapshotBuilder) -> Result<()> {
     let SnapshotBuilder { config, store, .. } = builder;
     let (client, name) = (Source::new(config)?.connect().await?, &config.snapshot.slot_name);
     let marker_path = store.get_foreign_slot_path();
     if (store.epoch() == FIRST_EPOCH || marker_path.exists())
+        && !store.may_have_slot()
         && read_confirmed_position(&client, name).await?.is_some()
     {
         let write =
@@ -95,7 +96,6 @@ pub(super) async fn drop_unrecorded_slot(builder: &SnapshotBuilder) -> Result<()
              another database.snapshot.slot_name, or use pg_drop_replication_slot if no cluster needs it"
         )));
     }
-    drop_slot_on(&client, name).await?;
     remove_record(&marker_path)
 }
 

@@ -185,7 +185,7 @@ impl Generator {
         };
         for (server, is_met) in self.servers.iter_mut().zip(results.unwrap_or_default()) {
             if is_met {
-                server.request_follower();
+                server.request_follower().await;
             }
         }
     }

@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 use crate::error::{Result, SnapshotError};
 use crate::follower::{Follower, Replica, adopt_slots, slot, slot_records};
 use crate::standby::StandbyServer;
-use crate::{SnapshotBuilder, list_follow_problems, list_server_problems};
+use crate::{SnapshotBuilder, list_server_problems};
 
 /// After this many failed loads in a row, the next one waits for a generation that is due anyway.
 const MAX_FAILED_LOAD_COUNT: u32 = 3;
@@ -33,6 +33,8 @@ pub(super) struct FollowedServer {
     pub(super) has_tried_load: bool,
     /// When production last failed a precondition, unless it has met them since.
     refused_at: Option<Instant>,
+    /// The configured names of the databases that failed it.
+    refused_names: Vec<Option<String>>,
     /// Of the follower's last snapshot.
     pub(super) last_timestamp: Option<Timestamp>,
 }
@@ -48,6 +50,7 @@ impl FollowedServer {
             failed_load_count: 0,
             has_tried_load: false,
             refused_at: None,
+            refused_names: Vec::new(),
             last_timestamp: None,
         }
     }
@@ -83,26 +86,35 @@ impl FollowedServer {
                 }
             }
         }
-        self.refused_at = selected.is_empty().then(Instant::now);
+        self.refused_names = self.databases.iter().map(|it| it.config.name.clone()).collect();
+        self.refused_names.retain(|name| selected.iter().all(|it| it.config.name != *name));
+        self.refused_at = (!self.refused_names.is_empty()).then(Instant::now);
         Ok(selected)
     }
 
-    /// Returns whether production has failed a precondition, was last asked `min_interval` ago, and now meets all.
+    /// Returns whether production has failed a precondition, was last asked `min_interval` ago, and now has more
+    /// databases that meet all.
     pub(super) fn check_preconditions(&mut self) -> impl Future<Output = bool> + use<> {
         let first = self.databases[0].clone();
         let interval = first.config.snapshot.get_min_interval();
         let refused_at = self.refused_at.as_mut().filter(|it| it.elapsed() >= interval);
         let is_due = refused_at.map(|instant| *instant = Instant::now()).is_some();
+        let configs =
+            is_due.then(|| Vec::from_iter(self.databases.iter().map(|it| it.config.clone())));
+        let refused_count = self.refused_names.len();
         async move {
-            is_due
-                && list_follow_problems(&first.config, &first.masker)
-                    .await
-                    .is_ok_and(|it| it.is_empty())
+            let Some(configs) = configs else { return false };
+            let lists = list_server_problems(&configs, &first.masker).await;
+            lists.is_ok_and(|it| it.iter().filter(|list| !list.is_empty()).count() < refused_count)
         }
     }
 
     /// Makes a generation with a follower due, since production meets its preconditions again.
-    pub(super) fn request_follower(&mut self) {
+    pub(super) async fn request_follower(&mut self) {
+        // The server's databases are loaded together.
+        if self.follower.is_some() {
+            self.discard_follower().await;
+        }
         (self.refused_at, self.has_diverged) = (None, true);
         self.divergence_cause = Some("production did not meet the follower's preconditions".into());
     }
@@ -206,12 +218,11 @@ impl FollowedServer {
 
     /// Returns why a server that was followed, or that meets the preconditions, is copied until further notice.
     pub(super) fn describe_missing_follower(&self) -> Option<&str> {
-        let SnapshotBuilder { config, store, .. } = &self.databases[0];
-        let was_followed =
-            || store.list_segments().is_ok_and(|it| it.iter().any(|it| it.database == config.name));
-        if self.follower.is_some() {
-            None
-        } else if self.failed_load_count >= MAX_FAILED_LOAD_COUNT {
+        let was_followed = || {
+            let segments = self.databases[0].store.list_segments().unwrap_or_default();
+            segments.iter().any(|segment| self.refused_names.contains(&segment.database))
+        };
+        if self.follower.is_none() && self.failed_load_count >= MAX_FAILED_LOAD_COUNT {
             self.divergence_cause.as_deref()
         } else {
             (self.refused_at.is_some() && was_followed()).then_some(
@@ -232,6 +243,10 @@ impl FollowedServer {
     /// Leaves the server without a follower if it cannot be followed at present.
     pub(super) async fn load_follower(&mut self) -> Result<()> {
         let databases = self.select_databases(false).await?;
+        // A copy in its place would pass for a production that is never followed.
+        for builder in &databases {
+            slot::check_slot_owner(builder).await?;
+        }
         (self.has_tried_load, self.is_verified) = (true, true);
         if databases.is_empty() {
             self.failed_load_count = 0;

@@ -159,8 +159,6 @@ pub struct Constraint {
     pub columns: Vec<String>,
     /// What it requires.
     pub kind: ConstraintKind,
-    /// Whether it also holds for the rows that precede it.
-    pub is_validated: bool,
 }
 
 /// What a constraint requires.
@@ -286,11 +284,5 @@ fn convert_constraint(row: &Row) -> Constraint {
         ("p", _) => ConstraintKind::PrimaryKey,
         _ => ConstraintKind::Unique,
     };
-    Constraint {
-        oid: row.get("oid"),
-        name: row.get("name"),
-        columns: row.get("columns"),
-        kind,
-        is_validated: row.get("is_validated"),
-    }
+    Constraint { oid: row.get("oid"), name: row.get("name"), columns: row.get("columns"), kind }
 }

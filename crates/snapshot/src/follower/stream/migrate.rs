@@ -20,12 +20,15 @@ const RELATION_QUERY: &str = "SELECT FROM pg_class JOIN pg_namespace ON pg_names
 const POSITION_QUERY: &str = "SELECT (CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() \
     ELSE pg_current_wal_insert_lsn() END)::text";
 
-/// Finds the table `$1` if a command has written its row type since its creation, as a rename does. A standby does
-/// not keep command IDs.
+/// Finds the table `$1` if a command has written its row type since its creation, as a rename does, unless that
+/// command has changed its owner. A standby does not keep command IDs.
 const RENAME_QUERY: &str = "SELECT FROM pg_class JOIN pg_type ON pg_type.oid = reltype \
     JOIN pg_depend ON classid = 'pg_type'::regclass AND objid = reltype AND deptype = 'i' \
     WHERE pg_class.oid = $1 AND NOT relispartition AND (pg_type.xmin::text <> pg_depend.xmin::text \
-        OR pg_type.cmin::text <> pg_depend.cmin::text AND NOT pg_is_in_recovery())";
+        OR pg_type.cmin::text <> pg_depend.cmin::text AND NOT pg_is_in_recovery()) \
+    AND NOT EXISTS (SELECT FROM pg_shdepend AS owner WHERE owner.classid = 'pg_class'::regclass AND owner.objid = $1 \
+        AND owner.dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND owner.deptype = 'o' \
+        AND owner.xmin::text = pg_type.xmin::text AND (owner.cmin::text = pg_type.cmin::text OR pg_is_in_recovery()))";
 
 pub(super) fn to_divergence(reason: impl std::fmt::Display) -> SnapshotError {
     SnapshotError::Diverged(format!("production's schema has changed: {reason}"))
