@@ -12,6 +12,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | L1, in part | Without the VMClock generation counter, a restored node that is still running, or that meets a running stale replica, votes with an old disk. The counter was tested with a file, on no hypervisor. Two lost disks and `--trust-disk` can lose entries too. |  |
 | RUNBOOK-4, in part | `teardown` on a former snapshot host drops the slot if production has written no WAL since the takeover, the later node is stopped, and the log nodes do not answer. That ends the change log. The host's files and the slot are then as if nobody had taken over. |  |
 | DROP-1, in part | If a partition, a table or column with a composite type, or one whose migration reuses a dropped name, is dropped while the snapshot node is down or behind, the change log can lack its last changes. Those drops are not [deferred](deferred-steps.md). |  |
+| SLOT-1, in part | A second cluster on one database drops a stopped cluster's slot of the same `slot_name`, if its snapshot node has restarted or failed over before its first load, or fails over to a standby later. |  |
 | OPERATOR-10, in part | If a partition is dropped during a failover to another snapshot host, a worker on the former host ends the change log. A generation follows within `min_interval`. Only the successor logs the deletion of its rows. |  |
 | OPERATOR-11, in part | A restart of a source standby without a physical slot can end the change log. `doctor` names the missing setting. [No fix is possible](limits-of-following.md). | `runbook/standby_restart_loses_slot.py` checks the warning and the gate |
 | RUNBOOK-10, in part | A restore of the log loses production's states between the backup and the next generation, if only a former snapshot node had them. `status` reports that. [No fix is possible](limits-of-following.md). |  |
@@ -25,7 +26,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ENGINE-11, in part | A wrong choice that only one execution has can match if the control chooses at random for other requests, and its value is not in the request. | `another_choice_than_the_stored_one_in_one_round_is_no_match` |
 | RECHECK-2, in part | A wrong value on a random path can pass if that path occurs in under about 0.5% of the requests, or if the value is random too. It needs three equal samples of each side in 768 executions ([the design](evidence.md#values-on-a-rare-path)). | `engine/wrong_random_value_on_rare_path_passes_gate.py` |
 | ENGINE-13, in part | With several partitions, a new Redis cache that serves another session's value is `state` if the key is older than 15 s, or if the control uses a provider or Redis. The gate allows 10% of those. | `stores/wrong_shared_cache_beside_call_is_inconclusive.py` |
-| OPERATOR-3, in part | A table that is created and filled under the name of a dropped one, and renamed before the follower sees it, lacks those rows. The changes of that name are skipped. Read from the code. |  |
+| OPERATOR-3, in part | A table that is filled under the name of a dropped one, and renamed before the follower sees it, lacks those rows if it is a partition, if its owner then changes, or if a standby is followed and one transaction did it all. |  |
 | ADOPT-6, in part | A wrong value inside a random number, or a random value of under 8 bytes, is not read back. Nor is one in a session's rows before its newest 1,024 with own values. `find_own_column` (`own_rows.rs`) and `MAX_ROW_COUNT` (`own_identifiers.rs`). | `adoption/wrong_value_in_random_number_matches.py` |
 | SQL-13, in part | Rows that are inserted in the wrong order match if their key is `GENERATED ALWAYS`, if the read also returns newer rows, or if only a write depends on the order. `try_key_order` (`request/own_values.rs`) gives only reads unused keys in each side's order. One attempt with `GENERATED ALWAYS` did not reproduce that: all 4 reads were mismatches. | `sql/write_after_reversed_inserts_matches.py` |
 | ADOPT-1, in part | A value that follows from a session's random cookie or Redis key is checked only for its format. Its first requests can be inconclusive. `find_drawn_fields` (`request/own_values.rs`) learns it only once the sides differ. | `adoption/wrong_digest_of_random_cookie_matches.py` |
@@ -35,7 +36,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | LOAD-1, in part | A transaction above 1 MiB in a change log of an earlier release is several states if masking has shrunk its parts below 64 KiB. Its request can then get a false verdict. Cut a generation after upgrading. No record marks a part. |  |
 | RUNBOOK-2, in part | If production drops a unique index, a constraint or a unique column, or adds a label to an enum, requests can use that table's snapshot until the next generation. That is cut at once, but at most once in `min_interval`. The earlier generation refuses the change, so the table is stale. In two runs, a new session still used the earlier generation 5 s after the next one was registered, before the worker had started that. | `runbook/dropped_unique_index_turns_off_states.py` |
 | RUNBOOK-7, in part | A table that one transaction creates, fills, drops and creates again keeps the first table's rows in the shadow. The stream and the catalog equal those of one table. | `a_table_that_one_transaction_creates_twice_has_the_second_ones_rows` |
-| ONBOARD-2, in part | A run that lies wholly within a generation that was copied because a precondition failed for a while passes the gate as one without a change log. `count_missing_states` (`report/src/model.rs`) cannot tell it from a production that is never followed. |  |
+| ONBOARD-2, in part | If a cluster's first load of the follower fails, or once the last change log has expired, a run on a copied generation passes the gate as one of a production that is never followed. |  |
 | LIMIT-1 | A candidate's stale cache in memory can match if the request that would have filled it belongs to another partition. Each partition has its own processes. | `replay/cache_of_other_partition_matches.py` |
 | PROTOCOL-14, in part | After a jump, two timers of one event loop that are less than an eighth of their delay apart can fire together. That can hide a difference, or cause one. A window with over 32 steps jumps, and its verdict is not always repeated in an exact one. |  |
 | PROTOCOL-1, in part | A scheduler on the wall clock is awaited only if it polls a table on a shared branch. Its job then sees a time that is 5 s later for each closely preceding write. Only branches report the tables that a poller reads, and each extended window advances the wall clock. | `protocols/wall_clock_poller_in_private_database_matches.py` |
@@ -114,11 +115,16 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | PUBLIC-12, in part | A verdict can show a secret from a mount, or a value of `environment` with under 8 characters, or under 4 if its variable is named like a secret. Nothing marks those as secrets. | `public/short_or_mounted_secret_in_verdict.py` |
 | ADOPT-9, in part | A draft keeps the slugs of a table that looks like a catalog, if all sampled names are dictionary words. They are listed in a decision. Such a table cannot be told from a catalog. | `adoption/draft_keeps_slugs_of_dictionary_names.py` |
 | LIMIT-10 | Somebody with a test file who guesses a word that the control printed can recognize its token. A test must find the tokens without the key ([the options](draft-evidence.md)). | `masking/test_file_confirms_guessed_word.py` |
-| OPERATOR-7, in part | If a snapshot node is killed between a snapshot's upload and its registration, and that policy is then replaced, the snapshot and its change log stay until the preceding generation expires. It looks like a generation that restored controllers have lost. |  |
+| OPERATOR-7, in part | If a snapshot node is killed between a snapshot's upload and its registration, that policy is then replaced, and the host never becomes active again, the snapshot and its change log stay until the preceding generation expires. |  |
+| ADMIN-16, in part | A draft can keep a column of cookies or bearer tokens if it is text and they are beyond its first 1,000 rows, or if it is a `uuid` without a unique index. |  |
+| ADMIN-17, in part | A draft makes a literal route of a name or a code in a path's first two segments if it has dictionary words, or if at most 12 such values are sampled. |  |
+| ADMIN-19, in part | Restored controllers undo a later `exclude_routes` or `sample_ratio` if the log is restored too, if a setting is adjusted first, or until shard 0 answers. `apply --enable` checks only `exclude_routes`. |  |
+| ADMIN-20, in part | A draft keeps older free text under a `NOT VALID` list of labels if no sampled row has any. |  |
+| ADMIN-21, in part | `policy check` does not read the values of arrays, composites and geometric columns. A draft does. |  |
+| ADMIN-24 | A row that production has deleted or overwritten can stay in the files of later generations, as a dead tuple of the follower. `method = "copy"` has none. | `operations/deleted_row_stays_in_later_generations.py` |
 | ONBOARD-9, in part | A draft takes personal keys for fields if no sampled personal field has them, and they are fewer than six or in most of their objects. They cannot be told from fields in another language. | `adoption/draft_keeps_few_user_names_as_keys.py` |
 | ONBOARD-10, in part | A draft gives no type to a kept text column whose check lists its labels, so it stores any text once production drops that check. A token of a label that is added later would violate the check. | `adoption/draft_keeps_text_after_dropped_check.py` |
 | ONBOARD-3, in part | A run's summary keeps the names of fields, tables and refused destinations past retention, until `run delete`. A purge removes only the examples' values. | `runbook/field_names_outlive_retention.py` |
-| PAGES-4 | The trial of `setup`, and `calibrate`, write the unmasked values that they test to `DATA_DIRECTORY/calibrate` until they end. Mount a tmpfs there to avoid it. That directory also gets images and whole snapshots, so moving it to memory by default could exhaust a gateway's host. | `operations/calibrate_writes_unmasked_values.py` |
 
 ## Effects on production
 
@@ -159,7 +165,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | ADOPT-7, in part | A candidate that newly checks a token's constant prefix is blamed, unless [masking keeps](../docs/masking.md#tokens) that prefix. The set is small, since a short word can be a name. | `adoption/check_of_masked_prefix_is_mismatch.py` |
-| ONBOARD-5, in part | Once production has applied the candidate's migration, the candidate reads tokens in each new column that the policy has no rule for, and can be blamed for them. Add those rules before the run. Nothing tells which columns only the candidate has read. | `runbook/applied_migration_fails_correct_candidate.py` |
+| ONBOARD-5, in part | Once production has applied the candidate's migration, the candidate reads tokens in each new column that the policy has no rule for. It is blamed if it branches, computes or searches with one, or returns a number, a boolean or under three letters. Add those rules before the run. | `runbook/applied_table_fails_correct_candidate.py` |
 | ENGINE-4, in part | A path that production's own version takes at random fails the gate if the control takes it neither in the run nor in 512 further executions, or by chance. |  |
 | SQL-3, in part | The rows of an added trigger can appear twice for a write that was made while the change log had stopped. |  |
 | SQL-15, in part | In a private database, an added default or trigger sees the sandbox's clock for production's changes, and not the time of their commit. | `sql/added_default_in_private_database_has_wrong_time.py` |
@@ -215,7 +221,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ENDURANCE-2, in part | Dropping partitions with over 100,000 rows, or replacing a view, a function or a policy, ends the change log until the next generation. Renames, rewrites, other column types and the truncation of one partition reload that server. The follower cannot add a check whose expression has several lines in the dump to an existing table. | `database/replaced_view_ends_change_log.py` |
 | SQL-7 = ENGINE-18, in part | A request whose rows tie only on the frozen clock of the database or the service is `clock`, and no match. The running clock only shows that the difference needs the frozen one. | `sql/tie_on_frozen_clock_is_inconclusive.py` |
 | ONBOARD-13, in part | Unedited drafts of Directus and Wagtail leave needed decisions masked, such as `item` and `parent`, and those requests are inconclusive. `item` also holds the IDs of share links. |  |
-| RETEST-24 | A draft takes an object with six or more optional fields outside the dictionary for a map, and tokenizes its keys. Production's own version was then `state` in 14 of 14 requests. It is the cost of the [fix of ONBOARD-9](bugs/onboard-9-repeated-names-as-keys.md), in `list_data_keys` (`audit/src/suggest/keys.rs`). |  |
+| RETEST-24 | A draft takes an object with six or more optional fields outside the dictionary for a map, and tokenizes its keys. Production's own version was then `state` in 14 of 14 requests. It is the cost of the [fix of ONBOARD-9](bugs/onboard-9-repeated-names-as-keys.md), in `list_data_keys` (`audit/src/suggest/keys.rs`). | `adoption/draft_masks_optional_field_names.py` |
 | PUBLIC-13, in part | A draft tokenizes the whole last segment of `/items/7;jsessionid=ID`, so that request gets no verdict. A segment has only one parameter. | `public/draft_tokenizes_id_with_jsessionid.py` |
 | RECOVERY-1, unverified | After three kills of the worker, 344 of 844 verdicts of django-oscar were inconclusive, and that run has not been repeated. One cause of such verdicts is [fixed](bugs/recovery-1-measurement-not-due.md), and the promise check has not confirmed that it was the only one. |  |
 | ORDERS-2 | In one run of the `orders` benchmark, 42 of 965 reads of a wrong added column were `not_reproduced` instead of mismatches. Not diagnosed. Each reproduced production on its first state, and three earlier runs had none. |  |
@@ -262,6 +268,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | C1 | The exact count dies with a gateway's host. The cluster's `copied` has the bound, and runs use an estimate. | `the_count_of_a_lost_host_is_exact` |
 | C2, in part | The requests of a host that is destroyed after a cut are only estimated, and not at all if it fell silent over an hour before the run. | `a_run_counts_a_host_that_has_been_cut_off_for_hours` |
 | C3, in part | The tee has only counters, so a drop's time is an interval that can overlap two runs. | `a_drop_counts_in_only_one_of_two_adjacent_runs` |
+| ADMIN-15, in part | Captures that a restore of the log has removed stay `in_flight` in the cluster's ledger while their tee is idle. Their finished run fails the gate. |  |
 | C4 | One run of `benches/node_count` had 10,799 matches of 10,800. The cause is unknown. |  |
 | PAGES-1 | While the object store is down, the `saved` and `pending` of a run over tiered captures are estimates. Only the objects have each capture's timestamp. |  |
 
@@ -274,7 +281,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | T7, in part | With the branch engine, the fleet's checks of `burst` have no result, because an export of verdicts timed out. [Ten of 50 checks failed](where-time-goes-fleet.md#failed-checks). |  |
 | T11, in part | At 9743391d, 427 of 433 extended scripts gave their listed result. Of the others, two need more than the 420 s that they were given, one could not set up its trigger and is fixed, one showed CORE-1, and one DURATION-2, which is fixed. `operations/drain_omits_planned_shard.py` could not set up its trigger under load. The four scripts that name an earlier release did not run. |  |
 | T9 | The cgroup tests are outside CI. The image was never built, and the security profiles were never loaded. |  |
-| T19 | Two reproductions have no script here: RETEST-24's, and the one of RETEST-22 in which production's own version failed its gate. |  |
+| T19 | The reproduction of RETEST-22 in which production's own version failed its gate has no script here. |  |
 
 ## Without an ID
 
@@ -355,8 +362,7 @@ Testers (models) saw these once or read them from the code. No script reproduces
 - The gap of an `unreplayable` request and `has_incomplete_recording` are only in memory, so a restart may blame the candidate. So may a write that the control skips because of `masking` or `state`, as in HISTORY-20.
 - HISTORY-11 and HISTORY-13 may also hold for a cache in a process's memory. A failed `INSERT` that pairs with another session's may put its added columns on that row.
 - `XTRIM`'s `LIMIT` is not compared. An XOAUTH2 token that varies may change an email's `login`. `echo_call_ids` may permute a JSON-RPC batch whose IDs are masked in one direction. A restart after a branch's refusal may drop open timers.
-- Three failed loads may clear `has_diverged`, as in ONBOARD-2. `get_stage` may count a request as having its state although another database has lost its change log.
-- A second cluster on the same database with the default `slot_name` may drop a stopped cluster's slot. Once, after a restore of the data directory, `up` was ready about 8 s before it reported the lost slot.
+- Once, after a restore of the data directory, `up` was ready about 8 s before it reported the lost slot.
 
 Leads about lanes, session replays and the concurrent replay were removed with that engine, without an attempt to reproduce them. So were GROUP-1 and ENDURANCE-3.
 
