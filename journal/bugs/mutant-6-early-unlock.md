@@ -9,5 +9,5 @@
   - A latency for each command, as statements have, keeps the second request two commands behind too.
   - A proxy for all executors would slow every Redis command. So only a pair that needs one gets it.
 - **Remains:** The control must take its lock with `SET NX` or `SETNX`, and the names or the order of the candidate's commands must differ. Requests that share one connection cannot overtake each other.
-- **Cost:** No trial if the sides send the same commands, or take no common lock. Otherwise one restart of the spare pair, and up to 17 trials in each check.
+- **Cost:** No trial if the sides send the same commands, or take no common lock. Otherwise one restart of the spare pair, and up to 17 trials in each check. A suspected race takes up to 256 more in each confirmation.
 - **Test:** `tests/cases/concurrency/broken_redis_lock_passes_gate.py`, `tests/cases/concurrency/changed_redis_lock_passes_gate.py`

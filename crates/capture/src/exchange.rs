@@ -13,8 +13,6 @@ use crate::{Headers, SessionId, Slot};
 pub const UNENDED_STREAM_HEADER: &str = "unended-stream";
 /// Marks a sandbox's call whose client was still waiting well after production's had timed out.
 pub const UNEXPIRED_TIMEOUT_HEADER: &str = "unexpired-timeout";
-/// Marks a sandbox's write that waited for the answer to a related write, which production began after this one.
-pub const REVERSED_ORDER_HEADER: &str = "reversed-order";
 /// Marks a sandbox's retry that came well before the time in `Retry-After`, for which production waited.
 pub const EARLY_RETRY_HEADER: &str = "early-retry";
 /// Marks a two-way stream in which a sandboxed service stayed silent where production's had sent a message.

@@ -16,9 +16,8 @@ mod time;
 pub use baggage::{BAGGAGE_HEADER, CallContext, SANDBOX_VARIABLE};
 pub use exchange::{
     BodyPause, EARLY_RETRY_HEADER, Exchange, Failure, GZIP_INPUT_HEADER, Outcome,
-    PREVIOUS_SESSION_HEADER, PartialResponse, REVERSED_ORDER_HEADER, Request, Response,
-    STALLED_STREAM_HEADER, Scheme, TURNS_HEADER, Turn, UNENDED_STREAM_HEADER,
-    UNEXPIRED_TIMEOUT_HEADER,
+    PREVIOUS_SESSION_HEADER, PartialResponse, Request, Response, STALLED_STREAM_HEADER, Scheme,
+    TURNS_HEADER, Turn, UNENDED_STREAM_HEADER, UNEXPIRED_TIMEOUT_HEADER,
 };
 pub use headers::Headers;
 pub use id::{

@@ -2,6 +2,7 @@
 
 use shadowtee_verdict::{Channel, DifferenceKind, Side};
 
+use crate::channel::is_sequence_marker;
 use crate::decision::Conditions;
 use crate::deviation::{ChangedTerm, Deviation, ValueSummary};
 use crate::profile::{Inputs, Variation};
@@ -129,7 +130,12 @@ impl ControlChanges {
 fn does_control_vary(found: &Deviation, conditions: Conditions) -> bool {
     let Conditions { profile, route, control_changes, .. } = conditions;
     let is_random = profile.get_variation(route, &found.field) == Some(Variation::Random);
-    profile.is_uncheckable(route, found) || control_changes.has_variation(found, is_random)
+    // A backoff can be constant for one request in one process.
+    let has_unstable_sequence =
+        is_sequence_marker(&found.field) && profile.does_control_vary(route, &found.field);
+    has_unstable_sequence
+        || profile.is_uncheckable(route, found)
+        || control_changes.has_variation(found, is_random)
 }
 
 /// Whether `found` in `result` can be a rare path. A value in a random field is compared with the field's format

@@ -30,7 +30,15 @@ impl RunContext {
         let call_context = CallContext { parent: capture.header.id, slot: capture.header.slot };
         let call = self.masker.policy().detect_call(&request);
         let mut sent = Cow::Borrowed(&request);
+        // A signature was computed without the coding.
+        let is_signed = self
+            .masker
+            .policy()
+            .get_signature_schemes()
+            .iter()
+            .any(|it| it.has_header_in(&request.headers));
         if call.is_none()
+            && !is_signed
             && capture.exchange.outcome.response().is_some_and(Response::has_gzip_input)
         {
             let Request { headers, body, .. } = sent.to_mut();

@@ -1,8 +1,7 @@
 //! The channel of outbound calls. A field is `METHOD host/template`, then `path`, `query.NAME`,
 //! `headers.NAME` or `body`.
 //!
-//! Retries are folded into the call that they repeat. The order of calls is compared only through
-//! the marks that the caller gives them.
+//! Retries are folded into the call that they repeat. The order of calls is not compared.
 
 use std::borrow::Cow;
 use std::collections::{BTreeSet, HashMap};

@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 
 use shadowtee_capture::{
-    EARLY_RETRY_HEADER, GZIP_INPUT_HEADER, Headers, PREVIOUS_SESSION_HEADER, REVERSED_ORDER_HEADER,
-    STALLED_STREAM_HEADER, TURNS_HEADER, UNEXPIRED_TIMEOUT_HEADER,
+    EARLY_RETRY_HEADER, GZIP_INPUT_HEADER, Headers, PREVIOUS_SESSION_HEADER, STALLED_STREAM_HEADER,
+    TURNS_HEADER, UNEXPIRED_TIMEOUT_HEADER,
 };
 use shadowtee_verdict::Channel;
 
@@ -62,10 +62,10 @@ pub(crate) fn is_call_marker(field: &str) -> bool {
     .any(|it| field.ends_with(it))
 }
 
-/// Whether `field` marks a call's order or time. Either side's mark is a difference, so that a control whose order or
-/// backoff is random shows its noise.
+/// Whether `field` marks an early retry. Either side's mark is a difference, so that a control whose backoff is random
+/// shows its noise.
 pub(crate) fn is_sequence_marker(field: &str) -> bool {
-    [REVERSED_ORDER_HEADER, EARLY_RETRY_HEADER].iter().any(|it| field.ends_with(it))
+    field.ends_with(EARLY_RETRY_HEADER)
 }
 
 pub(crate) fn is_unaccepted_encoding(field: &str) -> bool {

@@ -38,7 +38,7 @@ impl KeyMap {
     }
 
     /// Returns `None` unless both are IDs of their sides' transactions. Otherwise returns false if more of the later
-    /// transactions on the tables of `reference` have overwritten a row of `actual`.
+    /// transactions on the tables of `reference` have overwritten all rows of `actual`.
     fn check_transaction_ids(&self, reference: &str, actual: &str) -> Option<bool> {
         let sides = [(0, reference), (1, actual)].map(|(side, text)| {
             let (transactions, id) =
@@ -48,7 +48,8 @@ impl KeyMap {
         let [Some(control), Some(candidate)] = sides else { return None };
         let [control_count, candidate_count] = [control, candidate].map(|(own, later)| {
             let similar = later.iter().filter(|it| it.table_hash == control.0.table_hash);
-            similar.filter(|it| !it.row_hashes.is_disjoint(&own.row_hashes)).count()
+            let rows = &own.row_hashes;
+            similar.filter(|it| !rows.is_empty() && rows.is_subset(&it.row_hashes)).count()
         });
         Some(candidate_count <= control_count)
     }

@@ -68,6 +68,11 @@ pub struct Scheme {
 }
 
 impl Scheme {
+    /// Whether `headers` have the one that carries this scheme's signature.
+    pub fn has_header_in(&self, headers: &shadowtee_capture::Headers) -> bool {
+        matches!(&self.carrier, Carrier::Header(name) if headers.get(name).is_some())
+    }
+
     pub(crate) fn list_cookie_names(&self) -> impl Iterator<Item = &String> {
         let name = match &self.carrier {
             Carrier::Cookie(name) => Some(name),

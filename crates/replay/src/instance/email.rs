@@ -41,30 +41,39 @@ fn has_encoded_address(header: &MailHeader) -> bool {
         < count_addresses(addrparse(&header.get_value())).min(1)
 }
 
-/// Counts the commas of `header` that are outside quotes and comments, and so separate addresses.
-fn count_separators(header: &MailHeader) -> usize {
-    let (mut count, mut end, mut bytes) = (0, None, header.get_value_raw().iter());
+/// Returns the raw value of `header` without its quoted strings.
+fn remove_quoted_text(header: &MailHeader) -> Vec<u8> {
+    let (mut text, mut is_quoted, mut bytes) = (Vec::new(), false, header.get_value_raw().iter());
     while let Some(&byte) = bytes.next() {
-        match (byte, end) {
-            (b'\\', Some(_)) => _ = bytes.next(),
-            (_, Some(_)) => end = end.filter(|&end| end != byte),
-            (b'"', None) => end = Some(b'"'),
-            (b'(', None) => end = Some(b')'),
-            _ => count += usize::from(byte == b','),
+        match byte {
+            b'\\' if is_quoted => _ = bytes.next(),
+            b'"' => is_quoted = !is_quoted,
+            _ => text.extend((!is_quoted).then_some(byte)),
         }
     }
-    count
+    text
+}
+
+/// Whether `text`, which has no quoted strings, is a list of `address_count` addresses whose names need no quotes
+/// (RFC 5322, section 3.2.3). The parser also accepts other names, which clients read differently.
+fn is_plain_list(text: &[u8], address_count: usize) -> bool {
+    let mut entries = text.split(|&byte| byte == b',');
+    entries.clone().count() == address_count
+        && entries.all(|entry| {
+            let name = &entry[..entry.iter().rposition(|&byte| byte == b'<').unwrap_or(0)];
+            !name.iter().any(|byte| b"()<>[]:;@\\".contains(byte))
+        })
 }
 
 /// Returns the addresses of `header` in one spelling, or else its text. A mark follows if a client would read other ones.
 fn format_addresses(header: &MailHeader) -> String {
-    let value = header.get_value();
+    let (value, unquoted) = (header.get_value(), remove_quoted_text(header));
     match addrparse_header(header) {
         _ if has_encoded_address(header) => {
             format!("{} (no address outside the encoded words)", value.trim())
         }
-        Ok(list) if count_separators(header) < list.count_addrs() => list.to_string(),
-        _ if count_separators(header) > 0 => format!("{} (a comma outside quotes)", value.trim()),
+        Ok(list) if is_plain_list(&unquoted, list.count_addrs()) => list.to_string(),
+        _ if unquoted.contains(&b',') => format!("{} (a comma outside quotes)", value.trim()),
         _ => value.trim().into(),
     }
 }
@@ -224,7 +233,8 @@ mod tests {
     #[test]
     fn headers_are_compared_as_a_client_reads_them() {
         let decode_header = |line: &[u8]| decode_message(&[line, b"\r\n\r\n"].concat()).unwrap();
-        let cases: [(&[u8], &[u8], _); 6] = [
+        let cases: [(&[u8], &[u8], _); 7] = [
+            (b"To: \"[A] B\" <a@a.test>", b"To: [A] B <a@a.test>", false),
             (b"From: Big Shop <a@a.test>", b"From: \"Big Shop\" <a@a.test>", true),
             (b"To: a@a.test, b@a.test", b"To: <a@a.test>,<b@a.test>", true),
             (b"From: \"A, B\" <a@a.test>", b"From: =?utf-8?q?A=2C_B?= <a@a.test>", true),

@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use shadowtee_capture::{
-    BAGGAGE_HEADER, CallContext, Capture, CaptureId, CaptureKind, Outcome, Request, Timestamp,
-    UNEXPIRED_TIMEOUT_HEADER,
+    BAGGAGE_HEADER, CallContext, Capture, CaptureId, CaptureKind, EARLY_RETRY_HEADER, Outcome,
+    Request, Timestamp, UNEXPIRED_TIMEOUT_HEADER,
 };
 use shadowtee_diff::{
     CallAnswer, Effect, ObservedCall, SessionState, StoreWrite, echo_generated_values,
@@ -90,7 +90,7 @@ pub(crate) struct OpenRequest {
     elapsed: Duration,
     /// The values of `elapsed` at which the delayed answers from `recordings` end.
     answer_times: Vec<Duration>,
-    /// Present if its calls' order and times are checked.
+    /// Present if the times of its retries are checked.
     sequence: Option<CallSequence>,
     /// Present if the clocks run in real time until the response.
     running_since: Option<Instant>,
@@ -136,7 +136,7 @@ impl OpenRequest {
         }
     }
 
-    /// Makes its calls get the marks of [`CallSequence`]. That needs virtual timers, and no other request in flight.
+    /// Makes its early retries get a mark. That needs virtual timers, and no other request in flight.
     pub fn check_call_sequence(&mut self, has_running_clock: bool) {
         self.sequence = Some(CallSequence::default());
         self.running_since = has_running_clock.then(Instant::now);
@@ -158,18 +158,14 @@ impl OpenRequest {
     /// Returns the delay of an answer from `recordings[index]`, and remembers when it ends. Also returns the call's mark.
     fn start_delay(&mut self, index: usize) -> (AnswerDelay, Option<&'static str>) {
         let recording = &self.recordings[index];
-        let mut delay = AnswerDelay::from_recording(recording);
+        let delay = AnswerDelay::from_recording(recording);
         let mark = self.sequence.as_mut().and_then(|sequence| {
             let end = self.answered_at.unwrap_or_else(Instant::now);
             let real_time = self.running_since.map(|start| end.duration_since(start));
-            let is_running = real_time.is_some() && self.answered_at.is_none();
             let now = self.elapsed + real_time.unwrap_or_default();
-            sequence.add_call(
-                (&self.recordings, &self.is_used),
-                index,
-                (now, is_running),
-                &mut delay,
-            )
+            sequence
+                .add_call(&self.recordings, index, now, delay.head)
+                .then_some(EARLY_RETRY_HEADER)
         });
         // A loop of retries must not keep the call window open.
         if !self.is_used[index] {

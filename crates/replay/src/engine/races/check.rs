@@ -9,7 +9,7 @@ use shadowtee_verdict::{Race, Side};
 
 use super::planner::Plan;
 use super::sample::RaceSample;
-use super::schedule::{Schedule, list_offsets};
+use super::schedule::{MAX_STEP_COUNT, Schedule, list_offsets};
 use super::start::StartState;
 use super::trial::{TrialInput, TrialResult};
 use crate::ReplayError;
@@ -99,6 +99,21 @@ impl<'a> RaceCheck<'a> {
 
     /// Adds to `excused` the fields in which no race of these routes can be the candidate's own.
     pub async fn run(&self, excused: &mut ExcusedFields) -> Result<CheckResult, ReplayError> {
+        let mut unpreempted = None;
+        let result = self.try_schedules(excused, &mut unpreempted).await;
+        // A held message can fail both sides, which must not hide a race on another schedule.
+        if let Some(fields) = unpreempted {
+            *excused = fields;
+        }
+        result
+    }
+
+    /// Sets `unpreempted` to the value of `excused` before the first preemption.
+    async fn try_schedules(
+        &self,
+        excused: &mut ExcusedFields,
+        unpreempted: &mut Option<ExcusedFields>,
+    ) -> Result<CheckResult, ReplayError> {
         let mut analysis = RaceAnalysis {
             comparator: &self.engine.context.comparator,
             productions: self.input.productions.each_ref(),
@@ -120,6 +135,9 @@ impl<'a> RaceCheck<'a> {
         for schedule in schedules {
             if skipped_schedule == Some(schedule) {
                 continue;
+            }
+            if matches!(schedule, Schedule::Preempted(_)) {
+                unpreempted.get_or_insert_with(|| analysis.excused.clone());
             }
             self.start_proxies(&lease.pair, schedule).await?;
             let [overlapped, _] = self.run_trial(&lease.pair, schedule).await?;
@@ -288,13 +306,13 @@ impl<'a> RaceCheck<'a> {
             let [_, control] = self.run_trial(pair, Schedule::Offset(offset)).await?;
             analysis.excuse_anomalies(control_orders, &control.trial);
         }
-        // The control's critical section may be at other messages.
-        for other in
-            Schedule::list_preemptions().filter(|_| matches!(schedule, Schedule::Preempted(_)))
-        {
-            let [_, control] = self.run_trial(pair, other).await?;
+        // The control may have the same race at any other message.
+        for passed_count in (1..).take_while(|_| matches!(schedule, Schedule::Preempted(_))) {
+            let [_, control] = self.run_trial(pair, Schedule::Preempted(passed_count)).await?;
             if !control.was_preempted {
                 break;
+            } else if passed_count == MAX_STEP_COUNT {
+                return Ok(Vec::new());
             }
             analysis.excuse_anomalies(control_orders, &control.trial);
         }

@@ -9,7 +9,7 @@ pub(super) const STATEMENT_LATENCY: Duration = Duration::from_millis(2);
 const HALF_STEP_MS: i64 = STATEMENT_LATENCY.as_millis() as i64 / 2;
 /// Further steps of a request are no reference for an offset.
 pub(super) const MAX_STEP_COUNT: usize = 256;
-/// A request is not preempted at further messages to Redis.
+/// The candidate is not preempted at further messages to Redis.
 const MAX_PREEMPTION_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

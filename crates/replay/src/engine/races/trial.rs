@@ -32,7 +32,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// A preempted request continues after this much virtual time, since the other may wait for its lock. No lock and no
 /// client's timeout should expire that soon.
-const PREEMPTION_TIMEOUT: Duration = Duration::from_millis(200);
+const PREEMPTION_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// What all trials of two requests start with.
 pub(super) struct TrialInput<'a> {

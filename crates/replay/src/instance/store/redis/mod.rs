@@ -39,8 +39,6 @@ use super::{Commits, Store, StoreError, StoreImage, StoreMigration};
 
 /// The operation of every change of a key.
 pub(crate) const WRITE_OPERATION: &str = "write";
-/// The port of a server behind a [`Proxy`]. It is below the range of ephemeral ports.
-const PROXIED_PORT: u16 = 26_380;
 
 impl From<RedisError> for StoreError {
     fn from(error: RedisError) -> Self {
@@ -266,9 +264,12 @@ impl RedisStore {
             (RedisConfig::format_addresses_key(&image.name), image.config.clone())
         };
         let address = self.sandbox.get_store_address(&key).expect("the server has started there");
-        let server_address = SocketAddr::new(address.ip(), PROXIED_PORT);
-        self.add_name(self.server.set_port(&config, PROXIED_PORT).await)?;
-        let listener = self.add_name(self.sandbox.listen(address).await.map_err(Into::into))?;
+        let listen = async |it| self.add_name(self.sandbox.listen(it).await.map_err(Into::into));
+        // The kernel chooses a port that no other store on this IP address has.
+        let server_address = (listen(SocketAddr::new(address.ip(), 0)).await?.local_addr())
+            .map_err(|error| self.image.borrow().to_error(error))?;
+        self.add_name(self.server.set_port(&config, server_address.port()).await)?;
+        let listener = listen(address).await?;
         Ok(self.proxy.set(Proxy::start(&self.sandbox, listener, server_address)).is_ok())
     }
 
