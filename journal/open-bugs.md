@@ -189,7 +189,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | SAMPLE-1, in part | A list of random rows is `not_reproduced` if both sides draw the same rows in another order, as in 1 of 720 simulated requests. |  |
 | REVIEW-14, in part | A duration that covers only a part of the sides' difference in speed, or that is constant and changes by less than 10 ms, needs a `generated` rule. | `comparison/partial_duration_is_mismatch.py` |
 | ISSUER-4, RESTORE-4, in part | Calls to a stub that the candidate batches or samples are a mismatch unless the stub has `telemetry = true`, which their scripts now set. | `connectors/batched_calls_to_stub_mismatch.py` |
-| APPS-1, in part | Celery's heartbeat no longer stalls a run. But it, or another periodic write of the worker, can land in a request on one side or with another load average. That made 2 of 368 pretix requests `not_reproduced`, which fails its own gate. The [fix of TOKEN-2](bugs/token-2-job-during-request.md) may cover it, but pretix was not run again. |  |
+| APPS-1, in part | Celery's heartbeat no longer stalls a run. But it, or another periodic write of the worker, can land in a request on one side or with another load average. That made 2 of 368 pretix requests `not_reproduced`, which fails its own gate. A later replay, at a load average near 190, had 6 verdicts in 8 minutes and was cancelled. It had counted heartbeats as uncompared, and each side's `_kombu.binding*` members at the start, whose UUID differs for each process. Why two starts of the control do not make that UUID noise is unknown. |  |
 | JITTER-1, in part | Only the Redis counters of a job with a random schedule are [measured](bugs/jitter-1-counter-of-random-job.md). By the code, surplus runs that write rows or make calls count as a difference. |  |
 | CALLER-6 | A request that refills its session's set and draws from it with `SPOP` mismatches production's own version. Each side keeps what its earlier draw has left ([an attempt](bugs/caller-6-spop-of-own-set.md)). | `stores/redis_spop_fails_own_version.py` |
 | REDIS-1, in part | A value that only the candidate caches in Redis is a mismatch if another session's request has invalidated it and was not copied. | `stores/uncopied_invalidation_is_mismatch.py` |
