@@ -38,6 +38,17 @@ impl KeyView {
         self.add_common_states(states.collect())
     }
 
+    /// Returns this view with the snapshot's state of each key in `activities` that the control has from a repetition.
+    /// Returns `None` if there is no such key.
+    pub fn hide_repeated_versions(&self, activities: &[KeyActivity; 2]) -> Option<Self> {
+        let states = activities[Side::Control as usize].accessed_keys.iter().filter_map(|key| {
+            self.find_version(Side::Control, key).filter(|version| version.is_repeated)?;
+            let base = self.log.sides.borrow()[Side::Control as usize].keys.get(key)?.base.clone();
+            Some((key.clone(), base))
+        });
+        self.add_common_states(states.collect())
+    }
+
     /// Returns this view without `keys`, on both sides.
     pub fn remove_keys(&self, keys: impl IntoIterator<Item = StoreKey>) -> Self {
         let mut view = self.clone();
@@ -55,22 +66,6 @@ impl KeyView {
         candidate
             .iter()
             .filter(move |key| !control.contains(key) && !self.common_states.contains_key(key))
-    }
-
-    /// Iterates over the keys that the candidate alone has accessed in `activities`, and has neither found nor written.
-    pub fn list_missed_keys<'a>(
-        &'a self,
-        activities: &'a [KeyActivity; 2],
-    ) -> impl Iterator<Item = &'a StoreKey> {
-        let [candidate, control] = activities;
-        // Otherwise they are random names or arguments, which differ between equal versions too.
-        let has_further_access = candidate.accessed_keys.len() > control.accessed_keys.len();
-        let written_keys = foldhash::HashSet::from_iter(candidate.list_changes().map(|it| it.0));
-        self.list_candidate_keys(activities).filter(move |key| {
-            has_further_access
-                && !written_keys.contains(key)
-                && self.find_state(Side::Candidate, key).flatten().is_none()
-        })
     }
 
     /// Lists the keys that the candidate alone has accessed in `activities`, and that it alone has written.

@@ -56,6 +56,8 @@ pub(super) struct Version {
     /// Of two versions with equal numbers, the later one was derived from the earlier one.
     lineage: u64,
     has_successor: Cell<bool>,
+    /// Whether a repetition of its session wrote it, so that the log may lack other sessions' later writes.
+    is_repeated: bool,
     byte_count: usize,
     /// The sequence number of the write since which it is not its key's last version.
     replaced_at: Cell<u64>,
@@ -125,6 +127,8 @@ pub(super) struct KeyView {
     /// The first sequence number that is not visible. The first use of the view sets it.
     sequence_end: OnceCell<u64>,
     session: SessionKeys,
+    /// Whether its request is being repeated without a verdict.
+    pub is_repeated: bool,
     /// No other session's version of these is visible.
     private_keys: HashSet<StoreKey>,
     /// These keys lack the late writes from that time on. Any other has all writes of its version.
@@ -260,6 +264,7 @@ impl KeyLog {
             time,
             sequence_end: OnceCell::new(),
             session: session.clone(),
+            is_repeated: false,
             private_keys: HashSet::default(),
             write_deadlines: HashMap::default(),
             common_states: HashMap::default(),
@@ -442,6 +447,7 @@ impl KeyView {
                         .filter(|predecessor| !predecessor.has_successor.replace(true))
                         .map_or(sequence, |predecessor| predecessor.lineage),
                     has_successor: Cell::new(false),
+                    is_repeated: self.is_repeated,
                     byte_count: estimate_new_size(change),
                     replaced_at: Cell::default(),
                 });

@@ -27,6 +27,9 @@ enum ColumnPatch {
     Increment(i128),
     /// It applies until another writer changes production's value.
     Replace { production: ColumnValue, side: ColumnValue },
+    /// Like `Replace`, for an added table whose migration may have this write or a later one already. So a further
+    /// write cannot rely on `production`.
+    Backfilled { production: ColumnValue, side: ColumnValue },
 }
 
 /// The columns that differ, by name, since the sides' tables may order them differently.
@@ -77,16 +80,16 @@ impl Row {
         values.map(to_key_value).collect()
     }
 
-    /// Returns the row after `change`, whose execution may have lacked another session's update.
+    /// Returns the row after `change`, whose execution may have lacked another session's increment.
     fn apply_update(self, change: &RowChange) -> Self {
         let mut row = Self::from_change(change);
-        for (index, (old, new)) in change.old_values.iter().zip(&mut row.values).enumerate() {
+        for (index, new) in row.values.iter_mut().enumerate() {
             let name = &change.table.columns[index].name;
             let Some(current) = self.find_column(name).map(|it| &self.values[it]) else { continue };
-            match parse_integer(current).zip(compute_increment(change, index)) {
-                Some((number, step)) => *new = Some((number + step).to_string()),
-                None if old == new => new.clone_from(current),
-                None => {}
+            if let Some((number, step)) =
+                parse_integer(current).zip(compute_increment(change, index))
+            {
+                *new = Some((number + step).to_string());
             }
         }
         row
@@ -166,12 +169,12 @@ impl ColumnPatches {
             let increment = compute_increment(change, index).map(|it| it * writer as i128);
             let (old, new) = (old.clone(), new.clone());
             self.update_column(&change.table.columns[index].name, |current| {
-                use ColumnPatch::{Added, Increment, Replace};
+                use ColumnPatch::{Added, Backfilled, Increment, Replace};
                 match (writer, current, increment) {
                     (Writer::Side, Some(Added(value)), Some(step)) if value.is_some() => {
                         Added(add_increment(value, Some(Increment(step)), 1))
                     }
-                    (Writer::Side, Some(Added(_)), _) => Added(new),
+                    (Writer::Side, Some(Added(_) | Backfilled { .. }), _) => Added(new),
                     (Writer::Production, Some(Added(value)), _) => Added(value),
                     // The execution may have lacked another session's increment.
                     (Writer::Side, Some(Replace { production, side }), Some(step))
@@ -269,7 +272,8 @@ impl ColumnPatches {
             let assignment = match patch.clone() {
                 ColumnPatch::Added(value) => Assignment::Value(value),
                 ColumnPatch::Increment(step) => Assignment::Increment(step.to_string()),
-                ColumnPatch::Replace { production, side } => {
+                ColumnPatch::Replace { production, side }
+                | ColumnPatch::Backfilled { production, side } => {
                     Assignment::Replace { expected: production, value: side }
                 }
             };
@@ -318,7 +322,23 @@ impl RowPatch {
         }
     }
 
-    /// Returns a patch that gives the values of `backfill` whatever a migration has written to them. `difference` is
+    /// Like [`Self::add_difference`], for a write that may precede the engine's generation.
+    pub fn add_logged_difference(mut self, difference: &RowDifference, backfill: Backfill) -> Self {
+        if backfill == Backfill::None {
+            return self.add_difference(difference);
+        }
+        // The migration has both of the writes or neither.
+        if let Self::Columns(_, columns) = &mut self {
+            for (_, patch) in &mut columns.0 {
+                if let ColumnPatch::Backfilled { production, side } = patch.clone() {
+                    *patch = ColumnPatch::Replace { production, side };
+                }
+            }
+        }
+        self.add_difference(difference).make_absolute(backfill, difference, false)
+    }
+
+    /// Returns a patch that holds whether or not a migration has the values of `backfill`. `difference` is
     /// the first that it has if `is_first`, and otherwise the last.
     pub fn make_absolute(
         self,
@@ -338,14 +358,15 @@ impl RowPatch {
                 for (name, patch) in columns.0.iter_mut().filter(|it| is_added(&it.0)) {
                     let index = change.table.columns.iter().position(|it| it.name == *name);
                     let values = if is_first { &change.old_values } else { &change.new_values };
-                    *patch =
-                        ColumnPatch::Added(match (&*patch, index.and_then(|it| values.get(it))) {
-                            (ColumnPatch::Replace { side, .. }, _) => side.clone(),
-                            (ColumnPatch::Increment(_), Some(value)) => {
-                                add_increment(value.clone(), Some(patch.clone()), is_first.into())
-                            }
-                            _ => continue,
-                        });
+                    *patch = match (patch.clone(), index.and_then(|it| values.get(it))) {
+                        (ColumnPatch::Replace { production, side }, _) => {
+                            ColumnPatch::Backfilled { production, side }
+                        }
+                        (step @ ColumnPatch::Increment(_), Some(value)) => ColumnPatch::Added(
+                            add_increment(value.clone(), Some(step), is_first.into()),
+                        ),
+                        _ => continue,
+                    };
                 }
                 Self::Columns(row, columns)
             }

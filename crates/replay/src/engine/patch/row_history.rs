@@ -82,8 +82,7 @@ impl RowHistory {
         difference: Rc<RowDifference>,
         backfill: Backfill,
     ) {
-        let patch = self.get_patch(position).clone().add_difference(&difference);
-        let patch = patch.make_absolute(backfill, &difference, false);
+        let patch = self.get_patch(position).clone().add_logged_difference(&difference, backfill);
         let previous = self.newest.take();
         self.newest = Some(Rc::new(Version { position, difference, backfill, patch, previous }));
     }

@@ -251,13 +251,13 @@ fn a_copy_of_a_hot_row_keeps_its_versions_in_any_order_of_arrival() {
 }
 
 #[test]
-fn an_update_of_an_inserted_row_keeps_what_its_execution_lacked() {
+fn an_update_of_an_inserted_row_adds_its_increments_and_assigns_its_other_values() {
     let mut patch = Patch::default();
     for (old, new) in [("", "1 1 new"), ("1 1 new", "1 2 paid"), ("1 1 new", "1 2 new")] {
         let difference = mark_counter(RowDifference::Extra(create_change(old, new)));
         patch.add_difference(to_position(1), &difference);
     }
-    assert_eq!(apply_operations("", list_operations(&patch, 1)), "1 3 paid");
+    assert_eq!(apply_operations("", list_operations(&patch, 1)), "1 3 new");
 }
 
 #[test]
@@ -295,4 +295,16 @@ fn a_compacted_counter_is_its_first_old_value_plus_all_increments() {
     let base = RowPatch::Equal.add_difference(&difference).add_difference(&difference);
     let operations = base.make_absolute(Backfill::AddedTable, &difference, true).list_operations();
     assert_eq!(apply_operations("1 6 new", operations), "1 7 new");
+}
+
+#[test]
+fn a_backfill_with_a_later_writers_value_is_kept() {
+    let mut patch = Patch::default();
+    for (old, new) in [("1 0 free", "1 0 trial"), ("1 0 trial", "1 0 gold")] {
+        let difference = RowDifference::Extra(create_change(old, new));
+        patch.add_logged_difference(to_position(1), &difference, Backfill::AddedTable);
+    }
+    let rows =
+        ["1 0 free", "1 0 paid"].map(|row| apply_operations(row, list_operations(&patch, 1)));
+    assert_eq!(rows, ["1 0 gold", "1 0 paid"]);
 }

@@ -29,7 +29,7 @@ impl RequestReplay<'_> {
     /// Records the changes in `execution` that invalidate a key of a kind which the control has not written.
     pub(super) fn record_invalidations(&self, Execution { round, keys, .. }: &Execution) {
         let (context, activity) = (&self.engine.context, &keys[Side::Candidate as usize]);
-        if !activity.has_access() && !activity.has_changes() || context.slots.get().is_none() {
+        if !activity.has_changes() || context.slots.get().is_none() {
             return;
         }
         let targets = HashSet::from_iter(list_writes(&round.control.effects).map(|it| &it.target));
@@ -37,16 +37,6 @@ impl RequestReplay<'_> {
             list_writes(&round.candidate.effects).filter(|it| !targets.contains(&it.target));
         let names = HashSet::from_iter(writes.filter_map(|it| it.key.as_ref()));
         let written_tables = build_table_mask(round.control.list_rows().map(|row| &*row.table));
-        let add_invalidation = |key: &StoreKey, tables| {
-            let (start, end) = (self.subject.get_start(), self.subject.get_end());
-            let invalidation = Invalidation { key_hash: hash_key(key), start, end, tables };
-            context.measurements.invalidations.index.lock().add_invalidation(invalidation);
-            context.invalidations.add_invalidation(invalidation);
-        };
-        // A write that has looked for a key would have updated it in a copy that has it.
-        if written_tables != 0 {
-            self.keys.list_missed_keys(keys).for_each(|key| add_invalidation(key, written_tables));
-        }
         for (key, change) in activity.list_changes().filter(|it| names.contains(&it.0.1.name)) {
             let tables = match (&change.old_state, &change.new_state) {
                 (Some(old), Some(new)) if old.value == new.value => continue,
@@ -55,7 +45,10 @@ impl RequestReplay<'_> {
                 (None, Some(_)) => written_tables,
                 _ => TableMask::MAX,
             };
-            add_invalidation(&key, tables);
+            let (start, end) = (self.subject.get_start(), self.subject.get_end());
+            let invalidation = Invalidation { key_hash: hash_key(&key), start, end, tables };
+            context.measurements.invalidations.index.lock().add_invalidation(invalidation);
+            context.invalidations.add_invalidation(invalidation);
         }
     }
 

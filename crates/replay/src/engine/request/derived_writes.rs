@@ -7,12 +7,13 @@
 use std::rc::Rc;
 
 use foldhash::{HashMap, HashSet};
-use shadowtee_capture::{ColumnValue, RowChange, RowOperation};
+use shadowtee_capture::{ColumnValue, RowChange, RowOperation, Timestamp};
 use shadowtee_diff::Round;
 use shadowtee_state::{Assignment, PatchOperation};
 use shadowtee_verdict::Side;
 
 use super::deferred_rows::list_added_columns;
+use super::logged_writes::list_references;
 use super::session_rows::LoadedRows;
 use super::unmentioned_rows::alter_value;
 use super::{Outcome, RequestReplay};
@@ -174,7 +175,31 @@ impl RequestReplay<'_> {
         Ok(())
     }
 
-    /// If `best` has a derived write, waits for the requests that production answered before this one. Returns an
+    /// Whether a request that was answered after `time` may have written a row of `values`. If the control's rows in
+    /// `best` refer to a row's key, production's rows of such a request do so too.
+    fn may_have_writer(&self, best: &Outcome, values: &[OwnValue], time: Timestamp) -> bool {
+        let references =
+            HashSet::from_iter(best.execution.round.control.list_rows().flat_map(list_references));
+        let mut keys = HashSet::default();
+        for OwnValue { change, .. } in values {
+            let columns = change.table.columns.iter().zip(&change.new_values);
+            let mut own_keys = columns.filter(|it| it.0.is_key).filter_map(|it| it.1.as_deref());
+            let Some(key) = own_keys.find(|key| references.contains(key)) else { return true };
+            keys.insert(key);
+        }
+        // Its commit precedes its response.
+        let (production, margin) =
+            (&self.engine.production, self.engine.context.run.spec.replay.call_window);
+        let start = time.max(production.get_horizon() + margin) - margin;
+        production.read_history(|history| {
+            let indexes = history.find_state(start)..best.view.state;
+            let changes =
+                indexes.filter_map(|it| history.get_transaction(it)).flat_map(|it| &it.changes);
+            changes.flat_map(|change| list_references(&change.row)).any(|it| keys.contains(it))
+        })
+    }
+
+    /// If `best` has a derived write, waits for the requests that may have written its rows before it. Returns an
     /// execution on their rows, if it lacks any.
     pub(super) async fn order_derived_writes(
         &mut self,
@@ -199,10 +224,16 @@ impl RequestReplay<'_> {
         }
         let end = subject.get_end();
         engine.wait_for_writes(subject, subject.phases.writing.wait_for_earlier(end)).await;
-        while !feed.is_complete_before(end) && !feed.is_stalled() {
+        let must_wait = || {
+            !feed.is_complete_before(end)
+                && self.may_have_writer(best, &values, feed.get_complete_time())
+        };
+        while must_wait() && !feed.is_stalled() {
             feed.wait_for_poll().await;
         }
-        subject.has_missed_writes.update(|has_missed| has_missed || !feed.is_complete_before(end));
+        subject
+            .has_missed_writes
+            .update(|has_missed| has_missed || feed.is_stalled() && must_wait());
         engine.resolve_shared_differences().await?;
         let mut rows =
             LoadedRows::select(engine, subject, &self.session.borrow(), Selection::Related);

@@ -47,7 +47,7 @@ fn is_visible(history: &ChangeHistory, row: &RowChange) -> bool {
 }
 
 /// Iterates over the values of the keys and foreign keys of `row`.
-fn list_references(row: &RowChange) -> impl Iterator<Item = &str> {
+pub(super) fn list_references(row: &RowChange) -> impl Iterator<Item = &str> {
     let values = row.table.columns.iter().zip(get_row_values(row));
     values.filter(|it| it.0.is_key || it.0.is_foreign_key).filter_map(|it| it.1.as_deref())
 }

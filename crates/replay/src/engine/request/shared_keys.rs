@@ -66,6 +66,16 @@ impl RequestReplay<'_> {
                 }
             }
         }
+        // A session that was not repeated may have deleted what a repetition has written again.
+        if distance > 0
+            && let Some(original) = self.keys.hide_repeated_versions(&execution.keys)
+        {
+            let repetition = self.execute_on_keys(view, &original).await?;
+            let other_distance = comparator.measure_distance(&repetition.round);
+            if other_distance < distance {
+                (self.keys, execution, distance) = (original, repetition, other_distance);
+            }
+        }
         if distance == 0 {
             return Ok(execution);
         }

@@ -72,13 +72,15 @@ fn mark_backfill(production: &ProductionState, dated: &mut DatedDifference) {
     if !precedes_generation && dated.first_difference.is_none() {
         return;
     }
-    dated.backfill = match production.has_table(Side::Control, &get_change(&dated.difference).table)
-    {
+    let backfill = match production.has_table(Side::Control, &get_change(&dated.difference).table) {
         true => Backfill::AddedColumns,
         false => Backfill::AddedTable,
     };
     if let Some(first) = dated.first_difference.take() {
-        dated.base = dated.base.take().map(|base| base.make_absolute(dated.backfill, &first, true));
+        dated.base = dated.base.take().map(|base| base.make_absolute(backfill, &first, true));
+    }
+    if precedes_generation {
+        dated.backfill = backfill;
     }
 }
 
