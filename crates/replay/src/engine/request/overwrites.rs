@@ -187,13 +187,15 @@ impl RequestReplay<'_> {
     ) -> Option<(Rc<DelayedRequest>, HashMap<Target, Timestamp>)> {
         let (session, start) = (self.session.borrow(), self.subject.get_start());
         session.delayed_requests.first()?;
+        // A statement takes no virtual time, so only a write after the response is certain to follow the request's.
+        let end = self.subject.get_end();
         let rows = execution.round.candidate.list_rows().map(|row| Target::Row(identify_row(row)));
         let keys = execution.keys[Side::Candidate as usize].list_changes();
         let written = HashSet::from_iter(rows.chain(keys.map(|it| Target::Key(it.0))));
         let (mut first, mut times) = (None, HashMap::default());
         for request in session.delayed_requests.iter().filter(|it| it.end <= start) {
             for (target, time) in
-                request.targets.iter().filter(|it| it.1 > start && written.contains(&it.0))
+                request.targets.iter().filter(|it| it.1 > end && written.contains(&it.0))
             {
                 first.get_or_insert_with(|| request.clone());
                 times
