@@ -47,7 +47,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | CLOCKED-9, in part | A rare wrong value in an added column can match if only a range, a join or a sum selects its row, and either 1,024 newer shared rows precede that read, or no sampled request of the route has read such a row yet. | `replay/wrong_new_column_before_sampled_read_matches.py` |
 | BOUND-2, in part | A wrong value in an added column can match while the partition that has the table's first shared row is stalled. A table counts as shared only from its first imported row on, so no wait begins. |  |
 | TIMELINE-1, in part | Exact and whole windows (`replay/src/engine/timeline.rs`) move the monotonic clock ahead of the captures and empty a short-lived cache, so a regression that needs one shows only between them. `shadowtee test` and `shadowtee replay` use only exact windows. | `replay/cache_after_exact_window_matches.py` |
-| RECHECK-12 | A write that the candidate delays past the session's next write overwrites that one, but the session's reads match. Inferred: an equal write ends the row's differences, also one that is dated later. | `background/delayed_write_overwrites_later_one.py` |
+| RECHECK-12, in part | A delayed write that overwrites the session's next one is missed if it precedes that request's response, if more than 32 requests or a move lie between them, or in an added column or a row without a key. Read from the code ([the design](write-order.md)). |  |
+| LEDGER-3, in part | A session that stays on its worker through a stall of the change log gets its rows in `empty_tables` back only once a request differs. Read from the code. |  |
 | CLIENT-2, in part | A write that the candidate moves behind its response is noticed only by its session's reads, with a change log, and not after that session has moved. A late write that it delays further matches. Only a write that the control makes before its response is hidden for the delay (`replay/src/engine/differences/delays.rs`). | `background/further_delayed_write_matches.py` |
 | TIMELINE-6, in part | If another writer updates a row during a request's provider call, a candidate that ignores the update can match. That needs an update that differs from the control's only in a time, in the digits of a text or in a masked value, before the route has reproduced one there. Another time zone or a masked input looks the same (`replay/src/engine/commits/contradictions.rs`). | `replay/other_writers_time_confirms_first_request.py` |
 | TIMELINE-7, in part | A wrong conditional write after a timer can run on a later request's rows, and change nothing. It is missed if a poller uses the same statement. `list_other_statements` (`replay/src/engine/pollers.rs`) knows a statement only by its text. One attempt did not reproduce that: all 6 wrong writes were mismatches. |  |
@@ -147,8 +148,10 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ID | What remains, and why | Script or test |
 |---|---|---|
 | ADOPT-2, in part | After a write that the control cannot reproduce, a session reads production's masked version of its signed row, and is inconclusive from then on. Once, all 8 sessions of django-oscar lost that row at the shipping address, for an unknown reason. See [own values](own-values.md#django-oscar). |  |
-| DEFERRED-1 | If another session's late row changes what an `INSERT` writes to an added column, the session's requests that ran meanwhile have seen the first execution's values. That route's writes wait from then on. The session continues before its verdict's check of shared rows, and its later requests are not executed again ([the design](waits.md)). |  |
-| PROMISE-1, in part | Two partitions' updates of one added column can lose one of them, if the new value depends on the old one and is no integer counter. Later reads are then false mismatches. Read from the code: `check_further_rows` cannot replace an update's difference. |  |
+| DEFERRED-1, in part | If another session's late row changes what an `INSERT` writes to an added column, an update that the session has made meanwhile can keep the first execution's value. Later checks now wait for the insert's, but no script has shown the bug ([the design](write-order.md)). |  |
+| PROMISE-1, in part | An update of an added column can lose another session's if it derives from another row's added column, or if production answered the two in another order than it committed them. Read from the code. |  |
+| LEDGER-5, in part | A new generation's backfill can double an earlier increment of an added column in a row that only the candidate writes. After a checkpoint, it can also hide a write that followed the generation. Read from the code. |  |
+| LEDGER-11 | On a new generation, a row appears twice in an added table without a key if the migration has backfilled it too. `may_be_backfilled` needs a key. | `faults/new_generation_doubles_backfilled_keyless_row.py` |
 | LOAD-8, in part | A session with a request whose compressed differences exceed 32 MiB is `state` after it has moved. Such differences are not logged. | `the_limit_applies_to_the_compressed_size_and_spares_the_shared_differences` shows the limit |
 | LIMIT-7, in part | A session is `state` after a patch of 128 MiB, a large object above 16 MiB, or a `TRUNCATE` of more than 16 MiB of rows that the change log does not have for both sides. Without a change log, nothing bounds the memory of all sessions' patches together. | `sql/session_with_large_object_is_inconclusive.py` |
 | LIMIT-9 | An intact session that begins within `idle_timeout` after a purged range is dropped as `overlay_lost`. Nothing shows that it had no earlier request. |  |
@@ -193,6 +196,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | JITTER-1, in part | Only the Redis counters of a job with a random schedule are [measured](bugs/jitter-1-counter-of-random-job.md). By the code, surplus runs that write rows or make calls count as a difference. |  |
 | CALLER-6 | A request that refills its session's set and draws from it with `SPOP` mismatches production's own version. Each side keeps what its earlier draw has left ([an attempt](bugs/caller-6-spop-of-own-set.md)). | `stores/redis_spop_fails_own_version.py` |
 | REDIS-1, in part | A value that only the candidate caches in Redis is a mismatch if another session's request has invalidated it and was not copied. | `stores/uncopied_invalidation_is_mismatch.py` |
+| LEDGER-7 | A cache that the candidate updates only after `EXISTS` can be a mismatch after a restart, or with several partitions. [A fix was undone](bugs/ledger-7-write-through-cache.md), because it hid a missing invalidation. | `faults/restart_skips_update_of_redis_cache.py` |
 | RECHECK-11, in part | A candidate that starts to buffer the answers of a two-way gRPC stream is a mismatch, even if no client waited for them. A capture shows order, not cause. | `stores/buffered_grpc_answers_mismatch.py` |
 | RECHECK-13, in part | A random delay of under about 2% of the writes can be blamed until the control has had one too. It cannot be told from a delay that needs the serving process's memory. |  |
 | XID-1, in part | `xmin` in a response differs between the sides if the change log or a patch wrote the row, and so does any transaction ID on a private database. Add an `ignore` rule. | `database/transaction_id_of_logged_row_is_blamed.py` |
@@ -301,7 +305,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 - By the code, a race check that is still running 30 s after a run's last verdict may show as a stalled partition.
 - The idle check does not see a thread that was created with `CLONE_UNTRACED` until another thread starts or ends.
 - A session that began before the run has its differences only for its last 15 s. One that spans a change which a migration with a trigger refuses lacks its earlier writes.
-- After a failover, a session's Redis keys are restored only once a request differs, and its choice of an unlikely signature is forgotten.
+- After a failover, a session's choice of an unlikely signature is forgotten.
 - A service that sleeps for 0.1 ms in a loop took about 200 s for 30 requests under load, since an exact window visits every deadline.
 
 **Following production**
@@ -359,7 +363,7 @@ Testers (models) saw these once or read them from the code. No script reproduces
 - A constant of each process on a path of 5% was `not_reproduced`.
 - One of 60 requests got a `UniqueViolation` on a serial key, which the shadow seems to have supplied although the state had it. Two runs of 400 requests did not repeat it.
 - A commit that production loses (`synchronous_commit = off`), or makes after the call window, may leave the candidate's added table wrong.
-- The gap of an `unreplayable` request and `has_incomplete_recording` are only in memory, so a restart may blame the candidate. So may a write that the control skips because of `masking` or `state`, as in HISTORY-20.
+- A write that the control skips because of `masking` or `state` may blame the candidate, as in HISTORY-20.
 - HISTORY-11 and HISTORY-13 may also hold for a cache in a process's memory. A failed `INSERT` that pairs with another session's may put its added columns on that row.
 - `XTRIM`'s `LIMIT` is not compared. An XOAUTH2 token that varies may change an email's `login`. `echo_call_ids` may permute a JSON-RPC batch whose IDs are masked in one direction. A restart after a branch's refusal may drop open timers.
 - Once, after a restore of the data directory, `up` was ready about 8 s before it reported the lost slot.
