@@ -71,7 +71,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | MUTANT-2, in part | A constant `jti` matches. Without `iat`, only the digits of `exp` are counted. | `comparison/constant_jti_or_past_expiry_matches.py` |
 | MUTANT-13, in part | A producer's `acks`, login and use of transactions are not compared. | `stores/kafka_producer_without_acks_matches.py` |
 | RELAY-7, in part | Without `source_url` or `topics`, the Kafka sink knows neither production's topics nor their partitions, so a client can drop a wrong message before it is compared. The report lists that sink as untested, and the gate passes. [No run decides it](bugs/relay-7-message-dropped-by-client.md). | `stores/kafka_message_dropped_by_client_matches.py` |
-| MUTANT-4, in part | Dependent writes match if the candidate makes them concurrently, or swaps them and they have two hosts, one route or no common identifier. [No run decides it](bugs/mutant-4-call-sequence.md). A `Retry-After` with a date is not checked. |  |
+| MUTANT-4, in part | Calls are compared without their order. [A check of it](bugs/mutant-4-call-sequence.md) failed production's own version, and was undone. A `Retry-After` with a date is not checked. | `comparison/call_sequence_matches.py` |
 | MUTANT-3, in part | `1000.0` for `1000` matches, although a provider may require an integer. [A correct port makes the same change](bugs/mutant-3-unreadable-call-body.md). | `comparison/float_for_integer_matches.py` |
 | CALLER-1, CALLER-2, in part | Only gzip is restored in a service's input, and not for gRPC, an answer with a pause, a message with a digest or a signature, or an earlier release's capture. | `comparison/unsupported_grpc_compression_matches.py` |
 | CALLER-3 | A replay gives every body a `Content-Length`, and a call's framing is not compared. | `comparison/chunked_message_regression_matches.py` |
@@ -87,7 +87,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | EDGE-2, in part | A two-way gRPC message after 1 s of silence is unseen if the control is silent too. | `connectors/stream_message_after_common_silence_matches.py` |
 | TRIAL-4, in part | The gate has no limit for latency that is only waiting. Statements are not counted on a private database, or after a timer that follows the response. An increase behind a response cache is not confirmed. | `verdicts/waiting_candidate_passes_gate.py` |
 | TIMERS-6, in part | A 5xx status is cleared in a request that followed a reset of the clock if the reset causes the same status and body, even if it has a second cause. |  |
-| RETEST-8, in part | The ID of another of the request's own transactions matches unless a later one has overwritten its row. A response does not say which row an ID describes. |  |
+| RETEST-8, in part | The ID of another of the request's own transactions matches unless a later one has overwritten all of its rows. A response does not say which row an ID describes. |  |
 | TIMERS-2 = RECHECK-9, in part | On a private database, a missing `ROLLBACK` passes the gate if the pool closes idle connections, and a job also ends its transactions by disconnecting. Such a database reports no statements. | `timers/job_hides_missing_rollback_in_private_database.py` |
 | CALLER-13 | A changed Kafka partitioner matches if the keys are generated. Partitions are compared only for equal keys. | `clients/kafka_partitioner_change_matches.py` |
 
@@ -185,6 +185,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | HISTORY-20, in part | After a session's write or its call was dropped, the candidate's read of a table that the control does not read is `not_reproduced`. | `faults/read_after_dropped_write_fails_gate.py` |
 | LIMIT-6, in part | A stored or sent duration that a new lock lengthens by less than 10 ms is reported as a race. A count can change by as much. | `concurrency/slightly_lengthened_duration_is_race.py` |
 | REVIEW-13 | A value in the candidate's memory that another session's request invalidates made 48 of 50 reads `not_reproduced`. Overlapping requests commit in another order than they respond, and the search for a state fills the caches of spare pairs ([the clock](capture-clock.md#order)). | `concurrency/added_cache_fails_gate_under_concurrency.py` |
+| AFTER-4 | A pool of over 100 connections that opens one in each request is taken for a leak. The limit ignores production's `max_connections`. | `database/large_pool_is_leak.py` |
 | CORE-1 | Without a change log, a candidate that skips an insert because its process remembers another session's row fails on that session's branch. All 30 requests were `not_reproduced`. The script passed with the two-stage engine. | `replay/other_sessions_cache_is_mismatch.py` |
 | TIMELINE-8, in part | A sum of an added column can be a mismatch if a row was evicted (above 32,768 rows), or if its writer was not copied and precedes the retained states. | `replay/sum_over_old_uncopied_writer_is_mismatch.py` |
 | PATCH-1, in part | A request that uses the table of a refused change runs on the snapshot, so its reads of other sessions' later inserts get no conclusive verdict. A required column is still refused if it has a domain, or is a date or UUID that never had a default. | `replay/required_date_column_stops_following.py` |
