@@ -4,6 +4,7 @@ Every bug that is open or only partly fixed, for whoever continues. The [known i
 for users. [`bugs/`](bugs) has the fixes with their limits, and why some bugs have none. Source paths are under `crates/`, and
 [scripts](../docs/case-scripts.md) under `tests/cases/`, where `expected_failures.txt` lists them. A test's name is that of a `should_panic` test.
 An empty cell means that no test shows what is open. Most causes were read from the code, and no fix has confirmed them.
+Each of LEDGER-1 to LEDGER-11 names two unrelated bugs in `bugs/` and in the scripts. A row below means the one that it links.
 
 ## Lost data
 
@@ -48,7 +49,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | BOUND-2, in part | A wrong value in an added column can match while the partition that has the table's first shared row is stalled. A table counts as shared only from its first imported row on, so no wait begins. |  |
 | TIMELINE-1, in part | Exact and whole windows (`replay/src/engine/timeline.rs`) move the monotonic clock ahead of the captures and empty a short-lived cache, so a regression that needs one shows only between them. `shadowtee test` and `shadowtee replay` use only exact windows. | `replay/cache_after_exact_window_matches.py` |
 | RECHECK-12, in part | A delayed write that overwrites the session's next one is missed if it precedes that request's response, if more than 32 requests or a move lie between them, or in an added column or a row without a key. Read from the code ([the design](write-order.md)). |  |
-| LEDGER-3, in part | A session that stays on its worker through a stall of the change log gets its rows in `empty_tables` back only once a request differs. Read from the code. |  |
+| LEDGER-3, in part | A session that stays on its worker through a stall of the change log gets its rows in `empty_tables` back only once a request differs. Read from the code ([the fix](bugs/ledger-2-moved-session-lacks-writes.md)). |  |
 | CLIENT-2, in part | A write that the candidate moves behind its response is noticed only by its session's reads, with a change log, and not after that session has moved. A late write that it delays further matches. Only a write that the control makes before its response is hidden for the delay (`replay/src/engine/differences/delays.rs`). | `background/further_delayed_write_matches.py` |
 | TIMELINE-6, in part | If another writer updates a row during a request's provider call, a candidate that ignores the update can match. That needs an update that differs from the control's only in a time, in the digits of a text or in a masked value, before the route has reproduced one there. Another time zone or a masked input looks the same (`replay/src/engine/commits/contradictions.rs`). | `replay/other_writers_time_confirms_first_request.py` |
 | TIMELINE-7, in part | A wrong conditional write after a timer can run on a later request's rows, and change nothing. It is missed if a poller uses the same statement. `list_other_statements` (`replay/src/engine/pollers.rs`) knows a statement only by its text. One attempt did not reproduce that: all 6 wrong writes were mismatches. |  |
@@ -70,7 +71,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | MUTANT-1, in part | Only an HMAC of `BODY` or `TIME.BODY` with a key from `environment` is verified. | `comparison/signature_of_other_scheme_matches.py` |
 | MUTANT-2, in part | A constant `jti` matches. Without `iat`, only the digits of `exp` are counted. | `comparison/constant_jti_or_past_expiry_matches.py` |
 | MUTANT-13, in part | A producer's `acks`, login and use of transactions are not compared. | `stores/kafka_producer_without_acks_matches.py` |
-| RELAY-7, in part | Without `source_url` or `topics`, the Kafka sink knows neither production's topics nor their partitions, so a client can drop a wrong message before it is compared. The report lists that sink as untested, and the gate passes. [No run decides it](bugs/relay-7-message-dropped-by-client.md). | `stores/kafka_message_dropped_by_client_matches.py` |
+| RELAY-7, in part | Without `source_url` or `topics`, the Kafka sink knows neither production's topics nor their partitions, so a client can drop a wrong message before it is compared. The report lists that sink as untested, and the gate passes. [No run decides it](bugs/relay-7-message-dropped-by-client.md). | `stores/kafka_message_dropped_by_client_matches.py`, `stores/kafka_unknown_partition_matches.py` |
 | MUTANT-4, in part | Calls are compared without their order. [A check of it](bugs/mutant-4-call-sequence.md) failed production's own version, and was undone. A `Retry-After` with a date is not checked. | `comparison/call_sequence_matches.py` |
 | MUTANT-3, in part | `1000.0` for `1000` matches, although a provider may require an integer. [A correct port makes the same change](bugs/mutant-3-unreadable-call-body.md). | `comparison/float_for_integer_matches.py` |
 | CALLER-1, CALLER-2, in part | Only gzip is restored in a service's input, and not for gRPC, an answer with a pause, a message with a digest or a signature, or an earlier release's capture. | `comparison/unsupported_grpc_compression_matches.py` |
@@ -150,8 +151,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | ADOPT-2, in part | After a write that the control cannot reproduce, a session reads production's masked version of its signed row, and is inconclusive from then on. Once, all 8 sessions of django-oscar lost that row at the shipping address, for an unknown reason. See [own values](own-values.md#django-oscar). |  |
 | DEFERRED-1, in part | If another session's late row changes what an `INSERT` writes to an added column, an update that the session has made meanwhile can keep the first execution's value. Later checks now wait for the insert's, but no script has shown the bug ([the design](write-order.md)). |  |
 | PROMISE-1, in part | An update of an added column can lose another session's if it derives from another row's added column, or if production answered the two in another order than it committed them. Read from the code. |  |
-| LEDGER-5, in part | A new generation's backfill can double an earlier increment of an added column in a row that only the candidate writes. After a checkpoint, it can also hide a write that followed the generation. Read from the code. |  |
-| LEDGER-11 | On a new generation, a row appears twice in an added table without a key if the migration has backfilled it too. `may_be_backfilled` needs a key. | `faults/new_generation_doubles_backfilled_keyless_row.py` |
+| LEDGER-5, in part | A new generation's backfill can double an earlier increment of an added column in a row that only the candidate writes. After a checkpoint, it can also hide a write that followed the generation. Read from the code ([the fix](bugs/ledger-5-backfill-on-new-generation.md)). |  |
+| LEDGER-11 | On a new generation, a row appears twice in an added table without a key if the migration has backfilled it too. `may_be_backfilled` [needs a key](bugs/ledger-11-backfilled-keyless-row.md). | `faults/new_generation_doubles_backfilled_keyless_row.py` |
 | LOAD-8, in part | A session with a request whose compressed differences exceed 32 MiB is `state` after it has moved. Such differences are not logged. | `the_limit_applies_to_the_compressed_size_and_spares_the_shared_differences` shows the limit |
 | LIMIT-7, in part | A session is `state` after a patch of 128 MiB, a large object above 16 MiB, or a `TRUNCATE` of more than 16 MiB of rows that the change log does not have for both sides. Without a change log, nothing bounds the memory of all sessions' patches together. | `sql/session_with_large_object_is_inconclusive.py` |
 | LIMIT-9 | An intact session that begins within `idle_timeout` after a purged range is dropped as `overlay_lost`. Nothing shows that it had no earlier request. |  |
@@ -250,6 +251,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | APPS-2, in part | A repeated session uses each earlier request's first view, not its accepted one. If a service has cached a wrong key from that, each attempt of a later search can restart a pair. `rule_out_stale_session` works on Vendure, but has no test. |  |
 | APPS-3, unverified | Vendure finishes 441 requests, at 0.9 to 2.5 verdicts/s on four shared cores. The run with 3,000 requests that did not finish has not been repeated. A first mismatch still delays all later verdicts while its pairs start. |  |
 | REPEAT-2, in part | After a failover, each request whose control does not reproduce production at first still repeats all earlier requests of its session, without a budget. |  |
+| FOLLOWUP-8 | One write to Redis or to a table in `empty_tables` makes each move of its session repeat all earlier requests, reads included. Four sessions with 300 reads each waited 17.5 s instead of 3.9 s, in one run ([the cause](bugs/followup-8-move-repeats-reads.md)). |  |
 | B8 | Under overload, a backlog is `late` and large exchanges drop singly, which cuts sessions. A healed outage shed 1,757 copies in one of three runs. |  |
 | H3, in part | A shard is no longer handed to a leader that trails. That this caused the fleet's `late` captures is unconfirmed, but the one run since then had none. |  |
 | H4 | With 300 agents and 16 shards on 8 contended cores, leaders change continually. |  |
@@ -286,7 +288,8 @@ An empty cell means that no test shows what is open. Most causes were read from 
 | T7, in part | With the branch engine, the fleet's checks of `burst` have no result, because an export of verdicts timed out. [Ten of 50 checks failed](where-time-goes-fleet.md#failed-checks). |  |
 | T11, in part | At 9743391d, 427 of 433 extended scripts gave their listed result. Of the others, two need more than the 420 s that they were given, one could not set up its trigger and is fixed, one showed CORE-1, and one DURATION-2, which is fixed. `operations/drain_omits_planned_shard.py` could not set up its trigger under load. The four scripts that name an earlier release did not run. |  |
 | T9 | The cgroup tests are outside CI. The image was never built, and the security profiles were never loaded. |  |
-| T19 | The reproduction of RETEST-22 in which production's own version failed its gate has no script here. |  |
+| T19 | These reproductions have no script here: RETEST-22's in which production's own version failed its gate, FOLLOWUP-8's, ADMIN-16's with a text column beyond the sample, and ADMIN-15's with traffic after the restore. |  |
+| T20 | `runbook/second_cluster_drops_slot.py` reads the refusal from the node's log. Its first version required it in `status`, also after three failed loads. No test now notices if `status` omits a foreign slot or a follower that cannot be loaded. |  |
 
 ## Without an ID
 
@@ -333,7 +336,7 @@ An empty cell means that no test shows what is open. Most causes were read from 
 Testers (models) saw these once or read them from the code. No script reproduces one reliably, and later fixes may cover some.
 
 - One find on the two-stage engine has no script in this repository, and was not repeated. A service that starts in 10 s got 2 verdicts in 122 s (TRIAL-7).
-- Once, the unchanged `delivery` failed its gate in the short accuracy test, for 17 outbox updates and calls of the control alone outside any request. Once, production answered 403 to a checkout of `pantry`. Neither is diagnosed.
+- Once, the unchanged `delivery` failed its gate in the short accuracy test, for 17 unowned `outbox` updates and calls of the control alone. Once, production answered 403 to a checkout of `pantry`. Neither is diagnosed.
 - On four overloaded cores, the regressed `pantry` had 41 `state` verdicts of 645, and did not finish in 900 s. They look like timeouts of waits for earlier requests. A second replay had none in 873, and did not finish either.
 - An old disk, a lagging replica and a slow one may together seal a change log short. `ImageCache` keeps the path of a lost disk.
 - Reads by a Relay ID or a UUID's prefix were inconclusive. A wrong fee for a randomly chosen zone matched 14 of 14 times.
@@ -368,6 +371,18 @@ Testers (models) saw these once or read them from the code. No script reproduces
 - HISTORY-11 and HISTORY-13 may also hold for a cache in a process's memory. A failed `INSERT` that pairs with another session's may put its added columns on that row.
 - `XTRIM`'s `LIMIT` is not compared. An XOAUTH2 token that varies may change an email's `login`. `echo_call_ids` may permute a JSON-RPC batch whose IDs are masked in one direction. A restart after a branch's refusal may drop open timers.
 - Once, after a restore of the data directory, `up` was ready about 8 s before it reported the lost slot.
+- A reset of a shared counter or an added column to the value that its execution saw may be lost. A counter that is made absolute for a new generation may lack uncopied increments which the backfill has. `list_overwrites` takes every integer column for a counter.
+- A write that is inconclusive for another reason keeps its accepted rows private (`has_passed`), so other sessions' reads of an added table may mismatch. A write-through `INCR` on a stale cached value may hide an earlier invalidation. A moved session may lack its large objects.
+- With overlapping requests of one session, 3 writes and 1 read of 1,400 were `state`. After a division and two worker faults, one request held back 303 results 3 minutes later.
+- These regressions matched once: a body after a 204, an event stream that is buffered until its end, `Pay<b>5</b>` for `Pay <b>5</b>` in an email, a constant `Message-ID`, 100 immediate retries of a 429, and `set_config(..., false)` for `true` on a pooled connection. A changed comment in `a@shop.test (Name)` may match too.
+- Production's own version with an RQ worker failed its gate in 1 of 4 runs, for writes of `rq:worker:{}`. An upsert of a random shard in SQL gave 1 `not_reproduced` verdict of 10. Correct candidates were mismatches for axios's `accept`, and for retries under an idempotency key in an unlisted header.
+- A `Range` call for a part of a JSON object is dropped. A provider's reason phrase, its echo of a random `x-request-id`, and a recorder's `100 Continue` before a close are not replayed. A provider's signed gzip answer is compressed again unless its header's name suggests a signature.
+- A control with one Redis connection cannot be preempted, so a candidate with a pool may be blamed for a race that both have. The Redis proxy sets no `TCP_NODELAY`, and has not run with TLS or pub/sub.
+- Drafts kept these outside any decision: a UUID `advertising_id` or `client_id`, a card's expiry, a birthday in a column `date`, an invitation's UUID, and the text of a business table `account_migrations`. One tokenized `permissions text[]` outside any decision.
+  If the lookup in `select_stored_credentials` fails or times out, a draft may keep that column of credentials without a warning.
+- `scan --values` misses a listed value that starts with another listed one. After a change of the key, `scan` reports earlier card tokens as cards.
+- `graphql_operation_routes` is not in the fingerprint. `teardown --object-store` does not check that no log node answers. `run start --replace` stops the old run before the new one is accepted. `run start --from --to` accepts a range of the previous key, and that run fails in a loop.
+- A controller that is restored to when a run was live shows it as `finished` with the end `live`. A live run keeps its `method`, so the `copy` that `status` advises does not help it. Another process that fills `/dev/shm` cancels the trial or `calibrate`.
 
 Leads about lanes, session replays and the concurrent replay were removed with that engine, without an attempt to reproduce them. So were GROUP-1 and ENDURANCE-3.
 
