@@ -195,7 +195,12 @@ impl CommitSearch<'_> {
         let has_candidate_written = || {
             let rows =
                 self.round.candidate.list_rows().filter(|it| it.table.name == row.table.name);
-            rows.flat_map(|it| &it.new_values).any(|it| it.as_deref() == Some(actual))
+            // The sides' times differ slightly in a round whose clock runs.
+            let is_other_time =
+                |left, right| self.comparator.is_other_time(self.round, left, right);
+            let mut values = rows.flat_map(|it| &it.new_values).filter_map(|it| it.as_deref());
+            values
+                .any(|it| it == actual || is_other_time(expected, it) && !is_other_time(actual, it))
         };
         match () {
             () if is_word(actual) && is_word(expected) => true,
