@@ -44,3 +44,15 @@ A profile on a loaded machine was flat, except for `list_substitutions`. Each mi
 | `delivery`, after | 8.1; 8.7; 6.9 | 240; 172; 271 | 27%, 28% and 24% |
 
 No difference exceeds the spread. But both undisturbed runs of `delivery` before are faster than all three after. It now has 1.5 race trials for each first execution instead of 1.2 to 1.4, and those are its largest work.
+
+## The fixes for delayed and derived writes, locks and connections
+
+*Before* is d3cd5e66, and *after* is 3dbbc6c6, which precedes the repairs of AFTER-1 to AFTER-11 and FOLLOWUP-1 to FOLLOWUP-7. The traffic is as above. No run had a false verdict.
+
+| Workload | Correct verdicts/s, before | After | CPU ratio, before | After |
+|---|---|---|---|---|
+| `checkout` | 1,249; 1,069; 1,106 | 1,173; 1,091; 1,238 | 10.2; 11.1; 10.6 | 10.5; 9.4; 8.5 |
+| `orders` | 897; 730; 839 | 873; 744; 807 | 14.2; 16.6; 13.9 | 14.4; 13.0; 14.3 |
+| `delivery` | 7.6; 9.2; 9.5 | 9.8; 9.1; 8.2 | 267; 206; 215 | 225; 195; 215 |
+
+No rate changed beyond the spread. `delivery` used 5% more CPU time until its timeout. The lower ratios of `checkout` come partly from production's higher CPU time in two runs.

@@ -354,6 +354,7 @@ Testers (models) saw these once or read them from the code. No script reproduces
   36 times. The cause is unknown. A run would use private databases after such a failure.
 - In [simulation](noise-cost.md#error-rates-measured-by-simulation), a choice of three values got a false mismatch in 2 of 15,000 runs, and in 8 of 8,000 beside a real regression in that field.
   In one simulated session, a wrong constant in such a field was a mismatch once and then matched, probably as a learned identifier.
+- A timeout of `select_stored_credentials` may leave a `uuid` column of credentials kept. The race check's Redis proxy drops pending replies when a client half-closes.
 - A rollover at `max_age` may lose a session's patch.
 - Cleared booleans are matched by name across all tables, so an unrelated `0` in a message may fail the gate.
 - Sessions share a sandbox service's state.

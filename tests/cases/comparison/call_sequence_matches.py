@@ -1,13 +1,12 @@
-"""MUTANT-4: dependent calls in the wrong order match, and so does a retry that ignores `Retry-After`.
+"""MUTANT-4: dependent calls in the wrong order match.
 
 Trigger: on `/payments`, v2 captures a payment before it authorizes it. On `/messages`, v2 takes the seconds
 of `Retry-After` for milliseconds, so all of its attempts fall into the provider's pause. The provider
 rejects every such request. With --control, v2 omits the authorization, and does not retry.
 Expected: every request is a mismatch on v2, and the gate fails.
-Actual: every request matches, and the gate passes.
-Cause: `compare_calls` (diff/src/channel/calls.rs) has no order and no times, also where production and the
-control began a write only after another had been answered. The interceptor gives the recorded success
-to a retry at any time.
+Actual: the requests of `/payments` match.
+Cause: `compare_calls` (diff/src/channel/calls.rs) has no order, also where production and the
+control began a write only after another had been answered.
 """
 
 import itertools

@@ -2,8 +2,6 @@
 
 Trigger: a request iterates over a Python set of (channel, order) tuples, and sends one write for each. With --control, it sorts them.
 Expected: every request matches, and the gate passes.
-Cause: `reversed-order` (replay/src/instance/recorder/call_sequence.rs) is constant for one request in one process, and
-differs between processes, so the control's repetitions do not always show it as noise.
 """
 
 from cluster import IS_CONTROL

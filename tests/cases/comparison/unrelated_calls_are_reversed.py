@@ -6,7 +6,6 @@ v2 swaps two independent calls on each route:
   /unrelated  The calls of `/dated` without timestamps, as a baseline.
 With --control, v2 does not swap them.
 Expected: every request matches, and the gate passes.
-Cause: `list_identifiers` (replay/src/instance/recorder/call_sequence.rs) takes each term with a digit for an ID.
 """
 
 import datetime
