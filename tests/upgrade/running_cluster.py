@@ -126,7 +126,8 @@ def wait_for_replicas(release: Release, command: str) -> None:
 
 def check_refusal(release: Release) -> None:
     """Checks that the command line of `release` explains why it cannot use the running nodes."""
-    result = release.run_command("ready log --name log-1")
+    has_ready = release.run_command("help ready").returncode == 0
+    result = release.run_command("ready log --name log-1" if has_ready else "status")
     actual = (result.returncode, "protocol version" in result.stdout + result.stderr)
     check_equal(f"the refusal {result}", actual, (1, True))
 
