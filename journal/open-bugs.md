@@ -53,6 +53,7 @@ Each of LEDGER-1 to LEDGER-11 names two unrelated bugs in `bugs/` and in the scr
 | CLIENT-2, in part | A write that the candidate moves behind its response is noticed only by its session's reads, with a change log, and not after that session has moved. A late write that it delays further matches. Only a write that the control makes before its response is hidden for the delay (`replay/src/engine/differences/delays.rs`). | `background/further_delayed_write_matches.py` |
 | TIMELINE-6, in part | If another writer updates a row during a request's provider call, a candidate that ignores the update can match. That needs an update that differs from the control's only in a time, in the digits of a text or in a masked value, before the route has reproduced one there. Another time zone or a masked input looks the same (`replay/src/engine/commits/contradictions.rs`). | `replay/other_writers_time_confirms_first_request.py` |
 | TIMELINE-7, in part | A wrong conditional write after a timer can run on a later request's rows, and change nothing. It is missed if a poller uses the same statement. `list_other_statements` (`replay/src/engine/pollers.rs`) knows a statement only by its text. One attempt did not reproduce that: all 6 wrong writes were mismatches. |  |
+| BUSY-1 | On an overloaded machine, a request's wrong trim of a Redis key matched in 2 of 3 requests, beside a job that makes the same trim. Not diagnosed, and two further runs passed. | `stores/job_during_request_fails_gate.py` fails now and then |
 | TIMELINE-10, in part | A known job's values after a run's last request are not compared if its previous run already had other values on each side. Their phases can have divided the work in other ways (`replay/src/engine/pool/drain.rs`). |  |
 | TIMELINE-9, in part | In the short accuracy test, every same-route pair of `DELETE /selections/{selection}`, and once of `POST /carts/{cart_id}/lines`, was skipped. The cause is unknown; a guess is two guest sessions' patches of one row. A skipped route is listed as untested, and fails the gate only if no route that changes rows was checked. Both requests get one session's Redis keys, and sessions in memory are not rebuilt. |  |
 | RELAY-2, in part | A blocking pop, or a pop of several keys, that finds nothing is not compared. Nor is such a `SPOP`, `LMOVE` or `RPOPLPUSH` after a timer. An idle worker sends the same commands. Production's Redis is not followed. | `stores/redis_pop_of_several_keys_matches.py` |
@@ -230,6 +231,7 @@ Each of LEDGER-1 to LEDGER-11 names two unrelated bugs in `bugs/` and in the scr
 | RETEST-24 | A draft takes an object with six or more optional fields outside the dictionary for a map, and tokenizes its keys. Production's own version was then `state` in 14 of 14 requests. It is the cost of the [fix of ONBOARD-9](bugs/onboard-9-repeated-names-as-keys.md), in `list_data_keys` (`audit/src/suggest/keys.rs`). | `adoption/draft_masks_optional_field_names.py` |
 | PUBLIC-13, in part | A draft tokenizes the whole last segment of `/items/7;jsessionid=ID`, so that request gets no verdict. A segment has only one parameter. | `public/draft_tokenizes_id_with_jsessionid.py` |
 | RECOVERY-1, unverified | After three kills of the worker, 344 of 844 verdicts of django-oscar were inconclusive, and that run has not been repeated. One cause of such verdicts is [fixed](bugs/recovery-1-measurement-not-due.md), and the promise check has not confirmed that it was the only one. |  |
+| BUSY-2 | On an overloaded machine, four scripts each failed once and passed once. Three had `state` verdicts, and in the last production's own version failed its gate. Not diagnosed. | `comparison/concurrent_calls_with_duration.py`, `stores/redis_field_expiry_mismatches_own_version.py`, `public/attached_child_ignores_parent_rules.py` and `stores/random_redis_choice_fails_own_version.py` fail now and then |
 | ORDERS-2 | In one run of the `orders` benchmark, 42 of 965 reads of a wrong added column were `not_reproduced` instead of mismatches. Not diagnosed. Each reproduced production on its first state, and three earlier runs had none. |  |
 | PAGES-5, in part | A Connect call over `GET` does not replay if its message is compressed in the URL. The message is tokenized as text, since the masker compresses nothing again. Uncompressed JSON with `base64=1` did not replay either. | `connectors/compressed_connect_query_is_inconclusive.py` |
 | CALLER-11 | A client that verifies SQS's `MD5OfMessageBody`, as the AWS SDK for JavaScript does by default, gets no conclusive verdict for a message with the time or a token. The recorded digest is not computed again. | `clients/sqs_checksum_fails_own_version.py` |
@@ -286,7 +288,7 @@ Each of LEDGER-1 to LEDGER-11 names two unrelated bugs in `bugs/` and in the scr
 | T2, in part | CI runs the short accuracy and fault tests, but not the promise check, the soak test or the deployment tests. |  |
 | T5, in part | The soak test has met its targets only with days of 40 s at 40 requests/s. The power-cut test has not run at its restored rate, or with packet loss and clock steps on this engine ([the restored checks](weakened-checks.md)). |  |
 | T7, in part | With the branch engine, the fleet's checks of `burst` have no result, because an export of verdicts timed out. [Ten of 50 checks failed](where-time-goes-fleet.md#failed-checks). |  |
-| T11, in part | At 9743391d, 427 of 433 extended scripts gave their listed result. Of the others, two need more than the 420 s that they were given, one could not set up its trigger and is fixed, one showed CORE-1, and one DURATION-2, which is fixed. `operations/drain_omits_planned_shard.py` could not set up its trigger under load. The four scripts that name an earlier release did not run. |  |
+| T11, in part | At 0252431a, under a load average above 100, 713 of 718 extended scripts ran, and 702 gave their listed result. Three needed more than the 600 s that they were given, five showed BUSY-1 or BUSY-2, one was too slow and passed later, and one passed although listed, and is now marked `(race)`. `operations/drain_omits_planned_shard.py` could not set up its trigger. |  |
 | T9 | The cgroup tests are outside CI. The image was never built, and the security profiles were never loaded. |  |
 | T19 | These reproductions have no script here: RETEST-22's in which production's own version failed its gate, FOLLOWUP-8's, ADMIN-16's with a text column beyond the sample, and ADMIN-15's with traffic after the restore. |  |
 | T20 | `runbook/second_cluster_drops_slot.py` reads the refusal from the node's log. Its first version required it in `status`, also after three failed loads. No test now notices if `status` omits a foreign slot or a follower that cannot be loaded. |  |
